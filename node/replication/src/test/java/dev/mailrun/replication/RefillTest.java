@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Slots;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An emptied node receives snapshots while the log grows, or while its disk is small. */
 class RefillTest {
@@ -15,9 +16,67 @@ class RefillTest {
   private final TestCluster cluster = TestCluster.createWithGroup(1, 3);
   private final TestNode leader = cluster.getNode(1);
   private final TestNode emptied = cluster.getNode(3);
+  private final SnapshotTraffic traffic = new SnapshotTraffic();
+
+  @BeforeEach
+  void observeSnapshots() {
+    cluster.messageFilter = traffic::filterBatch;
+  }
 
   @Test
-  void logOutlastsASnapshotThatIsSlowerThanTheTraffic() {
+  void snapshotThatIsSlowerThanTheTrafficNeedsNoLongLog() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.write(6_000);
+    emptyNode();
+    for (int round = 0; round < 100 && !isRefilled(); round++) {
+      cluster.write(200);
+      assertThat(leader.host.getStatistics().walBytes())
+          .isLessThan(cluster.settings.log().maxRetainedBytes());
+    }
+
+    verifyRefillByOneSnapshot();
+    assertThat(traffic.changesChunkCount).isPositive();
+  }
+
+  @Test
+  void rangeWithABusySlotIsCopiedAgainInSmallerRanges() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.writeToSlot(0, 10_000);
+    emptyNode();
+    for (int round = 0; round < 100 && !isRefilled(); round++) {
+      cluster.writeToSlot(0, 200);
+    }
+
+    verifyRefillByOneSnapshot();
+    assertThat(traffic.abandonedRangeCount).isPositive();
+  }
+
+  @Test
+  void nextTransferUsesTheLogIfTheChangesExceedTheirMemory() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.write(6_000);
+    emptyNode();
+    while (traffic.changesChunkCount == 0) {
+      cluster.writeToSlot(0, 20);
+      assertThat(isRefilled()).isFalse();
+    }
+
+    cluster.block(emptied.id, leader.id);
+    Runnable proposeTen = () -> IntStream.range(0, 10).forEach(_ -> cluster.propose(0));
+    assertThat(cluster.tryWrite(4_000, 4_000, proposeTen)).isTrue();
+    cluster.heal();
+    traffic.changesChunkCount = 0;
+    for (int round = 0; round < 100 && !isRefilled(); round++) {
+      cluster.writeToSlot(0, 200);
+    }
+
+    verifyRefillByOneSnapshot();
+    assertThat(traffic.changesChunkCount).isZero();
+  }
+
+  @Test
+  void logOutlastsASlowSnapshotForAReceiverThatAcceptsNoChanges() {
+    traffic.receiversAcceptChanges = false;
     restartWithSnapshotRate(32 << 10);
     cluster.write(3_000);
     emptyNode();
@@ -29,6 +88,7 @@ class RefillTest {
 
     assertThat(isRefilled()).isTrue();
     assertThat(emptied.host.getStatistics().installedSnapshotCount()).isEqualTo(1);
+    assertThat(traffic.changesChunkCount).isZero();
     assertThat(maxWalBytes).isGreaterThan(cluster.settings.log().maxRetainedBytes());
     cluster.write(600);
     assertThat(leader.host.getStatistics().walBytes())
@@ -73,12 +133,17 @@ class RefillTest {
   }
 
   @Test
-  @ExpectedToFail("The entries after a snapshot are released if the disk cannot hold them")
   void nodeIsRefilledAlthoughAnUnthrottledSnapshotOutlastsTheLog() {
     for (int round = 0; round < 4; round++) {
       cluster.write(10_000);
     }
     verifyRefillWithLittleSpace();
+  }
+
+  private void verifyRefillByOneSnapshot() {
+    assertThat(isRefilled()).isTrue();
+    assertThat(emptied.host.getStatistics().installedSnapshotCount()).isEqualTo(1);
+    cluster.waitForConvergence();
   }
 
   private void verifyRefillWithLittleSpace() {

@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Hosts on a simulated network, with a record of what they acknowledged and applied. */
 public final class TestCluster {
@@ -31,6 +32,7 @@ public final class TestCluster {
   final SplittableRandom random;
   ReplicationSettings settings = ReplicationSettings.TINY;
   public final List<TestNode> nodes = new ArrayList<>();
+  UnaryOperator<ByteString> messageFilter = UnaryOperator.identity();
   public final List<ByteString> acknowledged = new ArrayList<>();
   int confirmedReadCount;
 
@@ -107,7 +109,8 @@ public final class TestCluster {
     blockedLinks.clear();
   }
 
-  public void transmit(int senderId, int receiverId, ByteString message) {
+  public void transmit(int senderId, int receiverId, ByteString sentMessage) {
+    ByteString message = messageFilter.apply(sentMessage);
     messageCount++;
     List<Integer> link = List.of(senderId, receiverId);
     lastMessages.put(link, message);

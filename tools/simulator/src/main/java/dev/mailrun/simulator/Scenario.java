@@ -18,6 +18,7 @@ enum Scenario {
   RECONFIGURATION(RandomScenarios::runReconfiguration),
   LARGE_CLUSTER(RandomScenarios::runLargeCluster, ClusterShape::drawLarge),
   HOST_LOSS(HostLossScenario::run, ClusterShape::drawWithSharedHosts),
+  REFILL(RefillScenario::run, RefillScenario::drawShape),
   RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
   DEAD_LETTERS(AccountingScenarios::runDeadLetters),
   CHILD_REUSE(AccountingScenarios::runChildReuse, RetentionScenario::drawShape),

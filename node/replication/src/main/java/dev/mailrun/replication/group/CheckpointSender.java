@@ -1,14 +1,17 @@
 package dev.mailrun.replication.group;
 
+import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.replication.checkpoint.CheckpointInbox;
 import dev.mailrun.replication.checkpoint.RetainedCheckpoints;
+import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Sends a leader's checkpoints to each follower in order, from the index that the follower reports
@@ -19,6 +22,11 @@ import java.util.TreeMap;
 public final class CheckpointSender {
   /** A follower that is silent for this long may be restarting, and thus fall back. */
   private static final int SILENCE_TIMEOUT_TICKS = 5;
+
+  /** Receives each checkpoint that this replica has computed and stored, whatever its size. */
+  interface Listener {
+    void onCheckpoint(long previousIndex, AppliedState state, WriteBatch batch);
+  }
 
   private record Inflight(long index, long sizeBytes) {}
 
@@ -39,6 +47,8 @@ public final class CheckpointSender {
       return inflight.isEmpty() ? appliedIndex : inflight.getLast().index();
     }
   }
+
+  final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
   private final HostContext context;
   private final ReplicationSettings.Apply settings;

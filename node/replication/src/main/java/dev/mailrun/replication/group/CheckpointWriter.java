@@ -76,6 +76,7 @@ public final class CheckpointWriter {
         },
         rows -> {
           writing = false;
+          sender.listeners.forEach(listener -> listener.onCheckpoint(previousIndex, state, batch));
           onStored.run();
           if (shared) {
             sender.publish(createCheckpoint(previousIndex, state, rows));

@@ -13,6 +13,9 @@ final class Refills {
     int silentTicks;
   }
 
+  /** Whether the last transfer's changes exceeded their limit, so that the next uses the log. */
+  boolean changesOverflowed;
+
   private final Map<Integer, Refill> refillsByNodeId = new TreeMap<>();
 
   /** Notes that a transfer is running, after which the follower needs {@code nextIndex}. */

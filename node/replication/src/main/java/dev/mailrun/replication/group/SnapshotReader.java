@@ -7,13 +7,16 @@ import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.checkpoint.RowCodec;
 import dev.mailrun.replication.log.Records;
+import dev.mailrun.replication.proto.EncodedRows;
 import dev.mailrun.replication.proto.ReplicaRecord;
-import dev.mailrun.replication.proto.SnapshotChunk;
 import dev.mailrun.storage.StateStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts one group's keys in a view of the store into chunks. Calls block and must not overlap. */
+/**
+ * Cuts some of a group's slots in a view of the store into chunks. Calls block and must not
+ * overlap.
+ */
 final class SnapshotReader implements AutoCloseable {
 
   /** Without state if the replica lost it before the view was opened. */
@@ -21,29 +24,34 @@ final class SnapshotReader implements AutoCloseable {
 
   private final StateStore.Snapshot view;
   private @Nullable RowScan scan;
+  private boolean exhausted;
 
   SnapshotReader(StateStore store, int groupId) {
     view = store.openSnapshot();
     byte[] value = view.get(Table.REPLICAS, Records.encodeReplicaKey(groupId));
     record = value == null ? ReplicaRecord.getDefaultInstance() : Records.parseReplica(value);
-    if (record.hasState()) {
-      SlotRange slots = Records.decodeSlots(record.getState().getSlots());
+  }
+
+  /** Every call must pass the same {@code slots}. */
+  EncodedRows readRows(SlotRange slots, int chunkBytes) {
+    if (scan == null) {
       view.restrictTo(List.of(slots));
       scan = view.scanRows(RowCodec.TABLES, slots);
     }
-  }
-
-  SnapshotChunk.Builder readChunk(int chunkBytes) {
     WriteBatch rows = new WriteBatch();
-    while (scan != null && rows.getSizeBytes() < chunkBytes) {
+    while (!exhausted && rows.getSizeBytes() < chunkBytes) {
       Mutation row = scan.readRow();
       if (row == null) {
-        scan = null;
+        exhausted = true;
       } else {
         rows.add(row);
       }
     }
-    return SnapshotChunk.newBuilder().setRows(RowCodec.encode(rows)).setLast(scan == null);
+    return RowCodec.encode(rows);
+  }
+
+  boolean isExhausted() {
+    return exhausted;
   }
 
   @Override

@@ -2,24 +2,36 @@ package dev.mailrun.replication.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.RaftNode;
-import dev.mailrun.replication.log.GroupLog;
+import dev.mailrun.replication.checkpoint.RowCodec;
+import dev.mailrun.replication.log.Records;
+import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.SnapshotChunk;
 import dev.mailrun.replication.proto.SnapshotReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Streams snapshots from views of the store. Each transfer has one chunk in flight, so the
  * receiver's disk paces it, and all transfers share one rate limit.
+ *
+ * <p>A transfer includes the {@link SnapshotChanges} that occur meanwhile, so the follower needs
+ * the log only from its end. The log must outlast the whole transfer for a receiver of 0.3.0, and
+ * in the one attempt after the changes have exceeded their memory.
  */
 public final class SnapshotSender {
   /** Either side abandons a transfer after this many ticks without a message. */
   public static final int TIMEOUT_TICKS = 50;
 
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int RETRANSMIT_TICKS = 5;
   private static final int MAX_TRANSFERS = 3;
 
@@ -28,8 +40,14 @@ public final class SnapshotSender {
    */
   private static final int PAUSE_ROUND_TRIPS = 2;
 
-  /** A transfer is not throttled once its entries take one in this many bytes of their limit. */
+  /** A transfer is not throttled once the log has grown by one in this many bytes of its limit. */
   private static final int URGENCY_DIVISOR = 4;
+
+  /** The memory for the changes of all transfers, in full checkpoints. */
+  private static final int MAX_BUFFERED_CHECKPOINTS = 16;
+
+  /** A transfer is not throttled while its changes exceed this many full checkpoints. */
+  private static final int URGENT_CHECKPOINTS = 2;
 
   /** A follower of a group. */
   public record Target(Group group, int nodeId) {}
@@ -75,15 +93,23 @@ public final class SnapshotSender {
     List.copyOf(transfers).forEach(Transfer::end);
   }
 
-  private final class Transfer {
+  private final class Transfer implements CheckpointSender.Listener {
     final Target target;
     final long id = context.environment.random().nextLong();
+    final long startPosition = context.wal.getEndPosition();
 
-    /** Null while a task is using the reader, which then closes it if the transfer has ended. */
+    /**
+     * Null between ranges, and while a task is using the reader, which then closes it if the
+     * transfer has ended.
+     */
     private @Nullable SnapshotReader idleReader;
 
+    /** Null if all rows are from the state of the offer. */
+    private @Nullable SnapshotChanges changes;
+
+    private AppliedState offeredState = AppliedState.getDefaultInstance();
+    private SlotRange range = SlotRange.ALL;
     private @Nullable SnapshotChunk unacknowledged;
-    private long pinnedIndex = Long.MAX_VALUE;
     private long sentNanos;
     private long pauseNanos;
     private int silentTicks;
@@ -94,20 +120,76 @@ public final class SnapshotSender {
     }
 
     void open() {
+      openReader(
+          reader -> {
+            offeredState = reader.record.getState();
+            Group group = target.group();
+            if (!group.refills.changesOverflowed) {
+              changes = new SnapshotChanges(context.settings, offeredState, group.sizeBytes);
+              range = changes.beginRange();
+              group.checkpointSender.listeners.add(this);
+            }
+            group.refills.changesOverflowed = false;
+            scheduleChunk(
+                SnapshotChunk.newBuilder()
+                    .setState(offeredState)
+                    .setEstimatedBytes(group.sizeBytes));
+          });
+    }
+
+    private void openReader(Consumer<SnapshotReader> onOpened) {
       context.tasks.call(
-          getExecutor(),
+          context.environment.executors().storeWriter(),
           () -> new SnapshotReader(context.environment.store(), target.group().id),
           reader -> {
-            if (!reader.record.hasState()) {
+            idleReader = reader;
+            AppliedState state = reader.record.getState();
+            if (ended) {
+              closeReader();
+            } else if (!reader.record.hasState()
+                || (changes != null && !changes.isCurrent(state.getIndex(), state))) {
               end();
+            } else {
+              onOpened.accept(reader);
             }
-            pinnedIndex = reader.record.getState().getIndex() + 1;
-            SnapshotChunk.Builder offer =
-                SnapshotChunk.newBuilder()
-                    .setState(reader.record.getState())
-                    .setEstimatedBytes(target.group().sizeBytes);
-            onChunkRead(reader, offer);
           });
+    }
+
+    /** A split, or a term as a follower, changes the store without a checkpoint of this replica. */
+    @Override
+    public void onCheckpoint(long previousIndex, AppliedState state, WriteBatch batch) {
+      SnapshotChanges current = requireNonNull(changes);
+      if (!current.isCurrent(previousIndex, state)) {
+        end();
+        return;
+      }
+      current.addCheckpoint(state, batch);
+      long bufferedBytes = transfers.stream().mapToLong(Transfer::getBufferedBytes).sum();
+      boolean isLargest =
+          transfers.stream().allMatch(t -> t.getBufferedBytes() <= getBufferedBytes());
+      if (current.isOversized() || (bufferedBytes > getMaxBufferedBytes() && isLargest)) {
+        LOG.warn(
+            "The snapshot of group {} for node {} is {} bytes of changes behind; it restarts",
+            target.group().id,
+            target.nodeId(),
+            getBufferedBytes());
+        target.group().refills.changesOverflowed = true;
+        end();
+      }
+    }
+
+    private long getBufferedBytes() {
+      return changes == null ? 0 : changes.getSizeBytes();
+    }
+
+    private long getMaxBufferedBytes() {
+      return MAX_BUFFERED_CHECKPOINTS * context.settings.apply().checkpointBytes();
+    }
+
+    /** Returns the first entry that the follower will need after the transfer. */
+    private long getPinnedIndex() {
+      AppliedState state = changes == null ? offeredState : changes.getState();
+      return state.hasSlots() ? state.getIndex() + 1 : Long.MAX_VALUE;
     }
 
     void onReply(SnapshotReply reply) {
@@ -122,21 +204,88 @@ public final class SnapshotSender {
             PAUSE_ROUND_TRIPS
                 * Math.min(
                     context.getNanoTime() - sentNanos, context.settings.tickInterval().toNanos());
-        SnapshotReader reader = requireNonNull(idleReader);
-        idleReader = null;
-        context.tasks.call(
-            getExecutor(),
-            () -> reader.readChunk(context.settings.snapshots().chunkBytes()),
-            chunk -> onChunkRead(reader, chunk.setSequence(reply.getNextSequence())));
+        if (changes == null || !reply.getAcceptsChanges()) {
+          stopListening();
+          changes = null;
+          range = Records.decodeSlots(offeredState.getSlots());
+        }
+        prepareChunk(SnapshotChunk.newBuilder().setSequence(reply.getNextSequence()));
       }
     }
 
-    private void onChunkRead(SnapshotReader reader, SnapshotChunk.Builder chunk) {
+    private void prepareChunk(SnapshotChunk.Builder chunk) {
+      SnapshotChanges current = changes;
+      SlotRange abandonedSlots = current == null ? null : current.takeAbandonedSlots();
+      if (abandonedSlots != null) {
+        LOG.info(
+            "{} of group {} changed too fast; copying fewer slots at a time",
+            abandonedSlots,
+            target.group().id);
+        chunk.setAbandonedSlots(Records.encodeSlots(abandonedSlots));
+        closeReader();
+      }
+      if (current != null && idleReader == null && !current.areAllSlotsCopied()) {
+        openReader(
+            _ -> {
+              range = current.beginRange();
+              readChunk(chunk);
+            });
+      } else {
+        readChunk(chunk);
+      }
+    }
+
+    private void readChunk(SnapshotChunk.Builder chunk) {
+      SnapshotReader reader = idleReader;
+      idleReader = null;
+      SlotRange slots = range;
+      WriteBatch changedRows = changes == null ? new WriteBatch() : changes.takeChanges();
+      context.tasks.run(
+          getExecutor(),
+          () -> {
+            if (changedRows.getSizeBytes() > 0) {
+              chunk.setChanges(RowCodec.encode(changedRows));
+            }
+            if (reader != null) {
+              chunk.setRows(reader.readRows(slots, context.settings.snapshots().chunkBytes()));
+            }
+          },
+          () -> onChunkRead(reader, chunk));
+    }
+
+    private void onChunkRead(@Nullable SnapshotReader reader, SnapshotChunk.Builder chunk) {
       idleReader = reader;
       if (ended) {
         closeReader();
         return;
       }
+      if (reader == null || reader.isExhausted()) {
+        closeReader();
+        finishRange(chunk);
+      }
+      scheduleChunk(chunk);
+    }
+
+    private void finishRange(SnapshotChunk.Builder chunk) {
+      if (changes == null) {
+        chunk.setLast(true);
+        return;
+      }
+      changes.finishRange();
+      // The queue then only shrinks, so the transfer ends under any load.
+      if (changes.areAllSlotsCopied()) {
+        stopListening();
+      }
+      if (changes.isComplete()) {
+        chunk.setLast(true).setFinalState(changes.getState());
+      }
+    }
+
+    private void stopListening() {
+      target.group().checkpointSender.listeners.remove(this);
+    }
+
+    private void scheduleChunk(SnapshotChunk.Builder chunk) {
       context
           .environment
           .loop()
@@ -150,11 +299,13 @@ public final class SnapshotSender {
               });
     }
 
-    /** A transfer is in vain if it outlasts the entries that follow the snapshot. */
+    /**
+     * The throttle must not let the changes exceed their memory, the entries exceed the log of a
+     * transfer that needs it, or the data grow nearly as fast as it is copied.
+     */
     private boolean isUrgent() {
-      GroupLog log = target.group().log;
-      return pinnedIndex > log.getBaseIndex()
-          && context.wal.getEndPosition() - log.getPosition(pinnedIndex)
+      return getBufferedBytes() > URGENT_CHECKPOINTS * context.settings.apply().checkpointBytes()
+          || context.wal.getEndPosition() - startPosition
               > context.maxRefillBytes / URGENCY_DIVISOR;
     }
 
@@ -177,7 +328,7 @@ public final class SnapshotSender {
     }
 
     void tick() {
-      target.group().refills.recordTransfer(target.nodeId(), pinnedIndex);
+      target.group().refills.recordTransfer(target.nodeId(), getPinnedIndex());
       if (target.group().getLeader() == null || ++silentTicks > TIMEOUT_TICKS) {
         end();
       } else if (silentTicks % RETRANSMIT_TICKS == 0
@@ -189,6 +340,7 @@ public final class SnapshotSender {
     void end() {
       ended = true;
       transfers.remove(this);
+      stopListening();
       closeReader();
       RaftNode leader = target.group().getLeader();
       if (leader != null) {

@@ -14,6 +14,7 @@ import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.SnapshotChunk;
 import dev.mailrun.replication.proto.SnapshotReply;
+import dev.mailrun.storage.StateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -138,7 +139,7 @@ final class SnapshotReceiver {
   }
 
   private void writeChunk(Installation installation, SnapshotChunk chunk) {
-    if (!RowCodec.isIntact(chunk.getRows())) {
+    if (!RowCodec.isIntact(chunk.getRows()) || !RowCodec.isIntact(chunk.getChanges())) {
       LOG.warn("Snapshot chunk from node {} has a wrong checksum", installation.senderId);
       abort(installation);
       return;
@@ -148,17 +149,31 @@ final class SnapshotReceiver {
       abort(installation);
       return;
     }
+    AppliedState state = chunk.hasFinalState() ? chunk.getFinalState() : installation.state;
+    if (!Membership.decode(state.getMembership()).contains(context.nodeId)) {
+      abort(installation);
+      return;
+    }
     installation.writing = true;
     context.writeStore(
-        store -> store.write(RowCodec.decode(chunk.getRows()).markFromScan()),
+        store -> storeChunk(store, chunk),
         () -> {
           if (chunk.getLast()) {
-            lifecycle.installState(
-                installation.group, installation.state, () -> onInstalled(installation));
+            lifecycle.installState(installation.group, state, () -> onInstalled(installation));
           } else {
             onWritten(installation);
           }
         });
+  }
+
+  private static void storeChunk(StateStore store, SnapshotChunk chunk) {
+    if (chunk.hasAbandonedSlots()) {
+      store.deleteSlots(Records.decodeSlots(chunk.getAbandonedSlots()));
+    }
+    if (chunk.hasChanges()) {
+      store.write(RowCodec.decode(chunk.getChanges()));
+    }
+    store.write(RowCodec.decode(chunk.getRows()).markFromScan());
   }
 
   private void onWritten(Installation installation) {
@@ -207,7 +222,8 @@ final class SnapshotReceiver {
         installation.group.id,
         SnapshotReply.newBuilder()
             .setTransferId(installation.transferId)
-            .setNextSequence(installation.nextSequence));
+            .setNextSequence(installation.nextSequence)
+            .setAcceptsChanges(true));
   }
 
   private void sendEnded(int nodeId, int groupId, long transferId) {

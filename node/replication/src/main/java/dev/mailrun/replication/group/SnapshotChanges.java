@@ -1,0 +1,168 @@
+package dev.mailrun.replication.group;
+
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.replication.ReplicationSettings;
+import dev.mailrun.replication.log.Records;
+import dev.mailrun.replication.proto.AppliedState;
+import dev.mailrun.storage.StoreKeys;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a snapshot current during its transfer, so that it needs no log. The slots are copied in
+ * ascending ranges, each from a new view of the store. A checkpoint's changes to a slot are queued
+ * if the slot has been copied, held while it is being copied, and otherwise dropped, since a later
+ * view contains them. Each slot thus gets its rows, and then exactly the later checkpoints.
+ *
+ * <p>The store writer must open the views, so that they are ordered with the checkpoints.
+ */
+final class SnapshotChanges {
+  /** The changes of one chunk, or of one slot in a checkpoint, leave room in a frame for rows. */
+  private static final int MAX_CHUNK_BYTES = 8 << 20;
+
+  /** With n ranges and an even load, a range holds 1/n² of the changes during the transfer. */
+  private static final int MAX_INITIAL_RANGE_COUNT = 16;
+
+  /** Smaller ranges would only make the reads less sequential. */
+  private static final int MIN_CHUNKS_PER_RANGE = 64;
+
+  /** A range that holds more than this many full checkpoints is copied again in smaller ones. */
+  private static final int MAX_HELD_CHECKPOINTS = 4;
+
+  private static final int RANGE_SHRINK_DIVISOR = 4;
+
+  private final long checkpointBytes;
+  private final SlotRange slots;
+  private final int maxRangeSlotCount;
+
+  /** Each batch has one slot's changes in one checkpoint, which the store must write atomically. */
+  private final ArrayDeque<WriteBatch> queuedBatches = new ArrayDeque<>();
+
+  private final ArrayDeque<WriteBatch> heldBatches = new ArrayDeque<>();
+  private long queuedBytes;
+  private long heldBytes;
+  private AppliedState state;
+  private int copiedEndSlot;
+  private int rangeEndSlot;
+  private int rangeSlotCount;
+  private @Nullable SlotRange abandonedSlots;
+  private boolean oversized;
+
+  SnapshotChanges(ReplicationSettings settings, AppliedState state, long sizeBytes) {
+    this.checkpointBytes = settings.apply().checkpointBytes();
+    this.state = state;
+    slots = Records.decodeSlots(state.getSlots());
+    long minRangeBytes = (long) MIN_CHUNKS_PER_RANGE * settings.snapshots().chunkBytes();
+    maxRangeSlotCount =
+        Math.ceilDiv(
+            slots.size(), Math.clamp(sizeBytes / minRangeBytes, 1, MAX_INITIAL_RANGE_COUNT));
+    rangeSlotCount = maxRangeSlotCount;
+    copiedEndSlot = slots.firstSlot();
+    rangeEndSlot = copiedEndSlot;
+  }
+
+  /** Returns the state that the copied slots have once the receiver has the queued changes. */
+  AppliedState getState() {
+    return state;
+  }
+
+  long getSizeBytes() {
+    return queuedBytes + heldBytes;
+  }
+
+  /** Returns whether a slot's changes in one checkpoint exceed a chunk. */
+  boolean isOversized() {
+    return oversized;
+  }
+
+  boolean areAllSlotsCopied() {
+    return copiedEndSlot == slots.endSlot();
+  }
+
+  boolean isComplete() {
+    return areAllSlotsCopied() && queuedBatches.isEmpty();
+  }
+
+  /** Returns whether {@code other} describes the same slots at {@link #getState}'s index. */
+  boolean isCurrent(long index, AppliedState other) {
+    return index == state.getIndex() && other.getSlots().equals(state.getSlots());
+  }
+
+  /** Returns the slots to copy from a view that {@linkplain #isCurrent is current}. */
+  SlotRange beginRange() {
+    rangeEndSlot = Math.min(slots.endSlot(), copiedEndSlot + rangeSlotCount);
+    return new SlotRange(copiedEndSlot, rangeEndSlot);
+  }
+
+  /** Notes that the range's last rows have been read. It has no effect on an abandoned range. */
+  void finishRange() {
+    if (abandonedSlots == null && heldBytes < checkpointBytes) {
+      rangeSlotCount = Math.min(maxRangeSlotCount, 2 * rangeSlotCount);
+    }
+    copiedEndSlot = rangeEndSlot;
+    queuedBatches.addAll(heldBatches);
+    queuedBytes += heldBytes;
+    clearHeldBatches();
+  }
+
+  /** Returns, once, the slots whose rows the receiver must delete. Their view is obsolete. */
+  @Nullable SlotRange takeAbandonedSlots() {
+    SlotRange result = abandonedSlots;
+    abandonedSlots = null;
+    return result;
+  }
+
+  /** Takes the checkpoint that leads from {@link #getState} to {@code newState}. */
+  void addCheckpoint(AppliedState newState, WriteBatch checkpoint) {
+    state = newState;
+    Map<Integer, WriteBatch> batchesBySlot = new TreeMap<>();
+    for (Mutation mutation : checkpoint.getMutations()) {
+      int slot = StoreKeys.decodeSlot(mutation.key());
+      if (mutation.table() != Table.REPLICAS && slot < rangeEndSlot) {
+        batchesBySlot.computeIfAbsent(slot, _ -> new WriteBatch()).add(mutation);
+      }
+    }
+    batchesBySlot.forEach(this::addBatch);
+    int slotCount = rangeEndSlot - copiedEndSlot;
+    if (heldBytes > MAX_HELD_CHECKPOINTS * checkpointBytes && slotCount > 1) {
+      abandonedSlots = new SlotRange(copiedEndSlot, rangeEndSlot);
+      rangeSlotCount = Math.ceilDiv(slotCount, RANGE_SHRINK_DIVISOR);
+      rangeEndSlot = copiedEndSlot;
+      clearHeldBatches();
+    }
+  }
+
+  /** Removes the oldest queued changes, up to the size of two checkpoints. */
+  WriteBatch takeChanges() {
+    long maxBytes = Math.min(MAX_CHUNK_BYTES, 2 * checkpointBytes);
+    var changes = new WriteBatch();
+    while (!queuedBatches.isEmpty()
+        && (changes.getSizeBytes() == 0
+            || changes.getSizeBytes() + queuedBatches.getFirst().getSizeBytes() <= maxBytes)) {
+      queuedBatches.removeFirst().getMutations().forEach(changes::add);
+    }
+    queuedBytes -= changes.getSizeBytes();
+    return changes;
+  }
+
+  private void addBatch(int slot, WriteBatch batch) {
+    oversized |= batch.getSizeBytes() > MAX_CHUNK_BYTES;
+    if (slot < copiedEndSlot) {
+      queuedBatches.add(batch);
+      queuedBytes += batch.getSizeBytes();
+    } else {
+      heldBatches.add(batch);
+      heldBytes += batch.getSizeBytes();
+    }
+  }
+
+  private void clearHeldBatches() {
+    heldBatches.clear();
+    heldBytes = 0;
+  }
+}
