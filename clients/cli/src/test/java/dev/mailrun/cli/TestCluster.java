@@ -27,7 +27,7 @@ public final class TestCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /** Short-lived processes on few cores gain nothing from the optimizing compiler. */
-  private static final List<String> JVM_OPTIONS =
+  static final List<String> JVM_OPTIONS =
       List.of("-J-XX:TieredStopAtLevel=1", "-J-XX:+UseSerialGC", "-J-Xms32m", "-J-Xmx256m");
 
   private static final int SPARE_NODE_COUNT = 4;
