@@ -225,7 +225,7 @@ final class Controller {
       return;
     }
     if (!plan.equals(base)) {
-      proposeMap(plan, () -> {});
+      proposeMap(LoadTracker.recordRatios(plan, getTopology(), observations), () -> {});
     } else if (observations.loadKnown()
         && observations.freeBytesByNodeId().size() >= countLiveNodes(base)) {
       settledVersion = base.getVersion();

@@ -1,7 +1,9 @@
 package dev.mailrun.cluster.control;
 
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.placement.Observations;
 import dev.mailrun.cluster.wire.GroupReport;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
@@ -12,6 +14,8 @@ import java.util.Map;
  * Estimates each partition's load ratio: its load per slot, relative to the cluster's. An estimate
  * changes only when nine tenths of the last minute disagree with it in one direction. Stalls and
  * bursts would drag an average along, and cause moves just when the nodes can least afford them.
+ *
+ * <p>The map records the estimates, so that a new controller continues to balance at once.
  */
 final class LoadTracker {
   private static final int WINDOW_SAMPLES = 60;
@@ -22,9 +26,13 @@ final class LoadTracker {
   /** In commands per second. Well below it, every ratio is close to 1. */
   private static final double NEGLIGIBLE_PARTITION_LOAD = 100;
 
+  /** A smaller relative change of an estimate is noise to the planner, and is not recorded. */
+  private static final double RECORDING_TOLERANCE = 0.03;
+
   private Map<Integer, Estimate> estimatesByPartitionId = new HashMap<>();
   private long tickCount;
   private boolean idle;
+  private boolean recorded;
 
   void tick(Topology topology, Map<Integer, LeaderReport> leaders) {
     tickCount++;
@@ -53,11 +61,33 @@ final class LoadTracker {
         });
     estimatesByPartitionId = estimates;
     idle = meanSlotLoad < offset;
+    recorded = topology.getMap().getPartitionsList().stream().anyMatch(p -> p.getLoadRatio() > 0);
   }
 
-  /** Until this is true, balancing would undo what the previous controller did about skew. */
+  /** Until this is true, balancing would undo what a controller of 0.3.0 did about skew. */
   boolean hasEstimates() {
-    return idle || tickCount > WARM_UP_TICKS;
+    return recorded || idle || tickCount > WARM_UP_TICKS;
+  }
+
+  /**
+   * Returns {@code plan} with the ratios that it assumed. A partition that was moving in {@code
+   * base}, or has no leader, stays as it is, because move timeouts and recoveries start over when
+   * it changes.
+   */
+  static ClusterMap recordRatios(ClusterMap plan, Topology base, Observations observations) {
+    ClusterMap.Builder map = plan.toBuilder();
+    for (PartitionInfo.Builder partition : map.getPartitionsBuilderList()) {
+      Double ratio = observations.loadRatiosByPartitionId().get(partition.getId());
+      PartitionInfo before = base.findGroup(partition.getId());
+      if (ratio != null
+          && observations.loadKnown()
+          && observations.reportsByGroupId().containsKey(partition.getId())
+          && (before == null || !Topology.isMoving(before))
+          && Math.abs(ratio - partition.getLoadRatio()) > RECORDING_TOLERANCE * ratio) {
+        partition.setLoadRatio(ratio.floatValue());
+      }
+    }
+    return map.build();
   }
 
   Map<Integer, Double> indexLoadRatios() {
@@ -74,7 +104,8 @@ final class LoadTracker {
     }
     Estimate whole =
         previous != null ? previous : estimatesByPartitionId.get(partition.getParentId());
-    return new Estimate(partition.getEndSlot(), whole == null ? 1 : whole.ratio);
+    double recordedRatio = partition.getLoadRatio() > 0 ? partition.getLoadRatio() : 1;
+    return new Estimate(partition.getEndSlot(), whole == null ? recordedRatio : whole.ratio);
   }
 
   private static boolean hasSample(GroupReport report, PartitionInfo partition) {

@@ -91,6 +91,7 @@ public final class InitialPlacement {
               .setId(index + 1)
               .setFirstSlot(index * Slots.COUNT / partitionCount)
               .setEndSlot((index + 1) * Slots.COUNT / partitionCount)
+              .setLoadRatio(1)
               .addAllReplicaNodeIds(
                   copysets.get(findLeaderIndex(index, partitionCount, nodeCount))));
     }

@@ -4,20 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.placement.InitialPlacement;
+import dev.mailrun.cluster.placement.Observations;
 import dev.mailrun.cluster.wire.GroupReport;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class LoadTrackerTest {
-  private final Topology topology =
+  private Topology topology =
       new Topology(InitialPlacement.createMap("id", List.of(NodeInfo.getDefaultInstance()), 3, 16));
-  private final LoadTracker tracker = new LoadTracker();
+  private LoadTracker tracker = new LoadTracker();
 
   @Test
   void stallsAndBurstsChangeNoEstimate() {
@@ -44,6 +48,37 @@ class LoadTrackerTest {
 
     runTicks(45, _ -> 5_000);
     assertThat(tracker.indexLoadRatios().get(1)).isBetween(3.9, 4.0);
+  }
+
+  @Test
+  void newControllerContinuesWithTheRecordedEstimates() {
+    runTicks(60, id -> id == 1 ? 25_000 : 5_000);
+    Map<Integer, GroupReport> reports =
+        tracker.indexLoadRatios().keySet().stream()
+            .collect(Collectors.toMap(id -> id, _ -> GroupReport.getDefaultInstance()));
+    var observations =
+        new Observations(
+            reports, tracker.indexLoadRatios(), Map.of(), Set.of(), Set.of(), Set.of(), true, 0);
+    topology = new Topology(LoadTracker.recordRatios(topology.getMap(), topology, observations));
+
+    tracker = new LoadTracker();
+    runTicks(1, _ -> 5_000);
+
+    assertThat(tracker.hasEstimates()).isTrue();
+    assertThat(tracker.indexLoadRatios().get(1)).isBetween(3.9, 4.0);
+  }
+
+  @Test
+  void mapWithoutRecordedEstimatesNeedsAWarmUpUnderLoad() {
+    ClusterMap.Builder map = topology.getMap().toBuilder();
+    map.getPartitionsBuilderList().forEach(PartitionInfo.Builder::clearLoadRatio);
+    topology = new Topology(map.build());
+
+    runTicks(40, _ -> 5_000);
+    assertThat(tracker.hasEstimates()).isFalse();
+
+    runTicks(1, _ -> 5_000);
+    assertThat(tracker.hasEstimates()).isTrue();
   }
 
   private void runTicks(int tickCount, IntToLongFunction loadByPartitionId) {
