@@ -20,8 +20,8 @@ import java.util.function.BinaryOperator;
  * Assigns each node its failure domains: one name for each {@link Level}.
  *
  * <p>A node's host is its configured host ID. Without one, nodes share a host if they advertise one
- * address or report one boot ID, which joins containers and the aliases of a machine. If that
- * leaves a single host, each address counts as one, so that a machine can model several.
+ * address or report one boot ID, which joins containers and the aliases of a machine. If all report
+ * the same boot ID, each address counts as one, so that a machine can model several.
  */
 public final class FailureDomains {
   /** The levels, from the outermost, whose separation has the highest priority. */
@@ -38,7 +38,9 @@ public final class FailureDomains {
   private final Map<String, Long> bootIdsByAddress = new HashMap<>();
   private final Map<Long, String> hostIdsByBootId = new HashMap<>();
   private final Map<Long, String> firstAddressesByBootId = new HashMap<>();
-  private final boolean hasOneMachine;
+
+  /** Nodes of 0.3.0 report no boot ID, and are no evidence of a second kernel. */
+  private final boolean hasOneKernel;
 
   public FailureDomains(Collection<NodeInfo> nodes) {
     this.nodes = nodes;
@@ -53,7 +55,7 @@ public final class FailureDomains {
     nodes.stream()
         .filter(node -> node.getBootId() != 0 && !node.getHostId().isEmpty())
         .forEach(node -> hostIdsByBootId.merge(node.getBootId(), node.getHostId(), chooseFirst));
-    hasOneMachine = nodes.stream().map(this::getMachine).distinct().count() == 1;
+    hasOneKernel = firstAddressesByBootId.size() == 1 && hostIdsByBootId.isEmpty();
   }
 
   /** Returns the names of the domains of {@code node}, in the order of {@link Level}. */
@@ -62,9 +64,13 @@ public final class FailureDomains {
   }
 
   public String getHost(NodeInfo node) {
-    return hasOneMachine && hostIdsByBootId.isEmpty() && node.getHostId().isEmpty()
-        ? getAddress(node)
-        : getMachine(node);
+    if (!node.getHostId().isEmpty()) {
+      return node.getHostId();
+    }
+    String address = getAddress(node);
+    long bootId = hasOneKernel ? 0 : bootIdsByAddress.getOrDefault(address, 0L);
+    return hostIdsByBootId.getOrDefault(
+        bootId, firstAddressesByBootId.getOrDefault(bootId, address));
   }
 
   public long countHosts(Collection<NodeInfo> someNodes) {
@@ -99,16 +105,6 @@ public final class FailureDomains {
         .forEach(host -> voterCounts.merge(host, 1, Integer::sum));
     voterCounts.values().removeIf(count -> 2 * count < voterIds.size());
     return new HashSet<>(voterCounts.keySet());
-  }
-
-  private String getMachine(NodeInfo node) {
-    if (!node.getHostId().isEmpty()) {
-      return node.getHostId();
-    }
-    String address = getAddress(node);
-    long bootId = bootIdsByAddress.getOrDefault(address, 0L);
-    return hostIdsByBootId.getOrDefault(
-        bootId, firstAddressesByBootId.getOrDefault(bootId, address));
   }
 
   /** Returns the advertised name or IP address, without the port. No name is resolved. */

@@ -22,6 +22,7 @@ class FailureDomainsTest {
           letter case and localhost | DB/0 db/0 localhost/0       | db db 127.0.0.1
           IPv6                      | [fd::1]/0 [fd::2]/0 [::1]/0 | [fd::1] [fd::2] 127.0.0.1
           upgrade in progress       | a/0 a/1 b/1 c/2             | a a a c
+          upgrade on one machine    | a/1 b/1 c/0                 | a b c
           node down since a reboot  | a/3 b/3 a/1/dead c/2        | a a a c
           host IDs divide a machine | a/1/x a/1/y a/1/z           | x y z
           host IDs join two kernels | a/1/x b/2/x c/3/y           | x x y
