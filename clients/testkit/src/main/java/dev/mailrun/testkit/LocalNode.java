@@ -163,6 +163,11 @@ final class LocalNode implements RequestSession {
 
   private void deliverMessage(String senderId) {
     Delivery delivery = partition.getNextDelivery(senderId);
+    Query lookup = delivery.lookup();
+    if (lookup != null) {
+      partition.apply(delivery.createBinding(senderId, partition.query(lookup).getReceiver()));
+      return;
+    }
     Command message = delivery.command();
     CommandResult answer = partition.apply(message);
     if (answer.getCode() == RESULT_CODE_UNAVAILABLE) {

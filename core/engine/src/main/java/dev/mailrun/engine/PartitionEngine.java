@@ -23,6 +23,7 @@ import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.lifecycle.Lifecycle;
+import dev.mailrun.engine.outbox.Addressees;
 import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.parking.Parking;
@@ -313,6 +314,10 @@ public final class PartitionEngine {
       return Results.toQueryResult(RunResults.SLOT_MOVED);
     }
     Run run = handle.getRun();
+    if (query.hasFindReceiver()) {
+      return Addressees.findReceiver(
+          run != null && run.isVisible() ? run : null, query.getFindReceiver(), context);
+    }
     return run == null || !run.isVisible()
         ? Results.toQueryResult(RunResults.RUN_NOT_FOUND)
         : TimeoutHolds.addHolds(
@@ -356,7 +361,11 @@ public final class PartitionEngine {
 
   /** Returns a prefetch for {@link #query}, or null if the query needs no store read. */
   public @Nullable ItemPrefetch createQueryPrefetch(RunHandle handle, Query query) {
-    return handle.createPrefetch(copy -> RunQueries.answerQuery(copy, query));
+    LogContext current = context;
+    return handle.createPrefetch(
+        query.hasFindReceiver()
+            ? copy -> Addressees.findReceiver(copy, query.getFindReceiver(), current)
+            : copy -> RunQueries.answerQuery(copy, query));
   }
 
   /** Returns false if no command of {@code kind} needs {@link #createCommandPrefetch}. */
@@ -500,9 +509,7 @@ public final class PartitionEngine {
       case RESULT_CODE_ACCEPTED -> true;
       case RESULT_CODE_OK -> !command.hasExpire();
       case RESULT_CODE_QUOTA_EXCEEDED -> Sends.isRunToRun(command.getSend());
-      default ->
-          Sends.endsForwarding(command.getSend(), context)
-              || command.getSend().getPrecedesTimeEpoch() != 0;
+      default -> Sends.endsForwarding(command.getSend(), context);
     };
   }
 

@@ -170,8 +170,29 @@ public record TestRun(TestPartition partition, String runId) {
                     .setPark(park)));
   }
 
-  public Delivery getNextDelivery() {
+  /** Returns the next delivery, which may be a lookup. */
+  public Delivery peekDelivery() {
     return partition.callPinned(runId, partition.engine::getNextDelivery);
+  }
+
+  /** Returns the next delivery that has commands, once the lookups before it are recorded. */
+  public Delivery getNextDelivery() {
+    Delivery delivery = peekDelivery();
+    while (delivery != null && delivery.lookup() != null) {
+      lookUpReceiver(partition);
+      delivery = peekDelivery();
+    }
+    return delivery;
+  }
+
+  /** Records the answer of {@code destination} to the pending lookup. */
+  public void lookUpReceiver(TestPartition destination) {
+    Delivery delivery = peekDelivery();
+    Query lookup = delivery.lookup();
+    CommandResult receiver =
+        destination.getRun(lookup.getRunId()).query(lookup.toBuilder()).getReceiver();
+    assertThat(partition.apply(delivery.createBinding(runId, receiver)).getCode())
+        .isEqualTo(RESULT_CODE_OK);
   }
 
   public CommandResult completeDelivery(Delivery delivery, CommandResult answer) {
@@ -193,7 +214,7 @@ public record TestRun(TestPartition partition, String runId) {
 
   /** Like {@link #deliverNext}, but the sender may end a fenced delivery as unknown. */
   public void deliverNextIfPending() {
-    if (getNextDelivery() != null && DeliveryRules.isFenced(deliverNextWithoutRetry())) {
+    if (peekDelivery() != null && DeliveryRules.isFenced(deliverNextWithoutRetry())) {
       deliverNextIfPending();
     }
   }
@@ -202,7 +223,15 @@ public record TestRun(TestPartition partition, String runId) {
    * Delivers the first outbox message twice, as after a failover, and records the second answer.
    */
   private CommandResult deliverNextWithoutRetry() {
-    Delivery delivery = getNextDelivery();
+    long deliveryId = peekDelivery().deliveryId();
+    if (peekDelivery().lookup() != null) {
+      lookUpReceiver(partition);
+    }
+    Delivery delivery = peekDelivery();
+    if (delivery == null || delivery.deliveryId() != deliveryId) {
+      // The lookup has refused the message.
+      return CommandResult.getDefaultInstance();
+    }
     partition.apply(delivery.command());
     partition.now++;
     CommandResult answer = partition.apply(delivery.command());
@@ -223,7 +252,7 @@ public record TestRun(TestPartition partition, String runId) {
     return partition.callPinned(runId, RunHandle::exists);
   }
 
-  QueryResult query(Query.Builder query) {
+  public QueryResult query(Query.Builder query) {
     return partition.callPinned(
         runId, handle -> partition.engine.query(handle, query.setRunId(runId).build()));
   }

@@ -205,6 +205,10 @@ final class DeliveryRecord {
           .getCompleteDelivery()
           .getChildAnswersList()
           .forEach(answer -> recordAnswer(completion, answer.getResult()));
+      if (command.getCompleteDelivery().hasReceiver()) {
+        int receiverSlot = command.getCompleteDelivery().getReceiver().getFirstSlot();
+        dependencies.add(new Dependency(completion, findAppliedPosition(receiverSlot)));
+      }
     }
   }
 

@@ -48,6 +48,8 @@ enum Scenario {
   MISSING_VOLUMES(LostMajorityScenario::runWithMissingVolumes, ClusterShape::drawMedium),
   ID_REUSE(IdReuseScenario::run, IdReuseScenario::drawShape),
   PURGED_RECEIVER(PurgedReceiverScenario::run, IdReuseScenario::drawShape),
+  RUN_SENDS(RunSendScenario::run, RunSendScenario::drawShape),
+  SEND_ACROSS_BACKUP(SendAcrossBackupScenario::run),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
   STEP_CONNECTIVITY(StepScenario::runWithConnectivityFaults, ClusterShape::drawAnySize),
   BUSY_CANARY(DispatchScenarios::waitForBusyCanary),

@@ -3,6 +3,7 @@ package dev.mailrun.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.EventKey;
@@ -18,14 +19,17 @@ import dev.mailrun.simulator.workload.OrderWorkflows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Run-to-run sends are pending while the cluster restarts with corrected clocks. */
 class SendAcrossCorrectionTest {
@@ -34,11 +38,16 @@ class SendAcrossCorrectionTest {
   private static final List<String> SENDER_IDS =
       IntStream.range(0, 60).mapToObj(index -> "sender-" + index).toList();
 
-  private final List<Long> acceptedSendTimes = new ArrayList<>();
+  private final Set<String> startedRunIds = new HashSet<>();
+
+  /** By sender and send index: whether the receiver's start was acknowledged before the call. */
+  private final Map<String, Boolean> followsStartBySend = new HashMap<>();
+
+  private final List<String> wronglyRefusedSends = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void onlySendsAfterTheCorrectionReachNewReceivers(long seed) {
+  void sendsAcrossACorrectionTakeEffectBetweenTheirCallsAndReturns(long seed) {
     Simulation simulation = Simulation.start(Scenario.CORRECTED_BACKUP, seed, null);
     var operator = new Operator(simulation.scheduler, simulation.cluster, simulation.random);
     List<WorkflowDefinition<?>> workflows =
@@ -55,26 +64,42 @@ class SendAcrossCorrectionTest {
     operator.executeCommands(SENDER_IDS.stream().map(SendAcrossCorrectionTest::createSenderStart));
     simulation.scheduler.runFor(Duration.ofSeconds(2));
 
-    // A surviving handler could commit a send after the correction, with a sendTime from before it.
     simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
     ClockScenarios.restartWithWallError(simulation, Duration.ZERO);
     simulation.cluster.getWorkers().forEach(SimulatedWorker::start);
-    operator.executeCommands(
-        SENDER_IDS.stream().map(runId -> OrderWorkflows.createStart(runId + "-target", 600_000)));
+    for (String runId : SENDER_IDS) {
+      operator.submitCommand(
+          OrderWorkflows.createStart(runId + "-target", 600_000), _ -> startedRunIds.add(runId));
+    }
     for (String runId : SENDER_IDS) {
       simulation.cluster.waitUntil(
           runId + " completes", () -> operator.describeRun(runId).hasResult(), Operator.TIMEOUT);
     }
 
-    assertThat(acceptedSendTimes)
-        .hasSizeGreaterThanOrEqualTo(SENDER_IDS.size())
-        .allMatch(sendTime -> sendTime <= simulation.scheduler.getNowMillis());
+    simulation.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(wronglyRefusedSends).isEmpty();
+    assertThat(SENDER_IDS)
+        .allMatch(runId -> operator.describeRun(runId + "-target").getEventCount() == 1);
   }
 
   /** Two nodes keep the earlier time, and commit the send after the others have restarted. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void sendOfNodesThatMissedTheCorrectionFindsAnEarlierReceiver(long seed) {
+  @CsvSource({
+    "1, false",
+    "2, false",
+    "3, false",
+    "4, false",
+    "5, false",
+    "6, false",
+    "7, false",
+    "8, false",
+    "1, true",
+    "2, true",
+    "3, true",
+    "4, true"
+  })
+  void sendOfNodesThatMissedTheCorrectionFindsAnEarlierReceiver(
+      long seed, boolean restartsSenders) {
     Fixture fixture = createFixture(seed);
     Simulation simulation = fixture.simulation();
     SimulatedCluster cluster = simulation.cluster;
@@ -101,7 +126,12 @@ class SendAcrossCorrectionTest {
     majority.forEach(node -> node.getProcess().resetConnections());
     majority.forEach(node -> node.getProcess().resume());
     simulation.scheduler.runFor(Duration.ofSeconds(4));
-    minority.forEach(node -> node.getProcess().resume());
+    if (restartsSenders) {
+      minority.forEach(SimulatedNode::kill);
+      minority.forEach(SimulatedNode::start);
+    } else {
+      minority.forEach(node -> node.getProcess().resume());
+    }
     cluster.waitUntil(
         "the sender closes",
         () -> operator.describeRun(senderId).getClosedAt() != 0,
@@ -110,11 +140,9 @@ class SendAcrossCorrectionTest {
     assertThat(operator.describeRun(receiverId).getEventCount()).isEqualTo(1);
   }
 
+  /** The receiver starts while the send is pending, so either answer is right if it is true. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/new-suspended-sender-reaches-later-receiver.md",
-      withExceptions = AssertionFailedError.class)
-  void sendOfSuspendedNodesMissesALaterReceiver() {
+  void answerToASendOfSuspendedNodesMatchesALaterReceiver() {
     for (long seed = 1; seed <= 8; seed++) {
       Fixture fixture = createFixture(seed);
       SimulatedCluster cluster = fixture.simulation().cluster;
@@ -139,7 +167,12 @@ class SendAcrossCorrectionTest {
           () -> operator.describeRun(senderId).getClosedAt() != 0,
           Operator.TIMEOUT);
 
-      assertThat(operator.describeRun(receiverId).getEventCount()).as("seed %d", seed).isZero();
+      fixture.simulation().scheduler.runFor(Duration.ofSeconds(5));
+      RunDescription sender = operator.describeRun(senderId);
+      assertThat(operator.describeRun(receiverId).getEventCount())
+          .as("seed %d", seed)
+          .isEqualTo(sender.hasResult() ? 1 : 0);
+      assertThat(sender.getFailure().getMessage()).matches("|.*run_not_found.*");
     }
   }
 
@@ -198,14 +231,17 @@ class SendAcrossCorrectionTest {
   }
 
   private long sendUntilAccepted(WorkflowContext context) {
-    while (true) {
-      long sendTime = context.currentTime().toEpochMilli();
+    String runId = context.runId();
+    for (long index = 0; ; index++) {
+      String sendId = runId + "/" + index;
+      boolean followsStart =
+          followsStartBySend.computeIfAbsent(sendId, _ -> startedRunIds.contains(runId));
       try {
-        context.send(context.runId() + "-target", EventKey.of("scan", Long.class), sendTime);
-        acceptedSendTimes.add(sendTime);
-        return sendTime;
+        return context.send(runId + "-target", EventKey.of("scan", Long.class), index);
       } catch (SendRefusedException _) {
-        // The receiver had not started at sendTime.
+        if (followsStart) {
+          wronglyRefusedSends.add(sendId);
+        }
       }
     }
   }

@@ -201,7 +201,7 @@ public interface WorkflowContext {
   <R> List<R> awaitResults(List<? extends ChildRun<? extends R>> children);
 
   /**
-   * Sends an event to another run, exactly once.
+   * Sends an event to another run, exactly once. It takes effect between this call and its return.
    *
    * @return the sequence number in the receiver's mailbox
    * @throws SendRefusedException if the receiver refused the event

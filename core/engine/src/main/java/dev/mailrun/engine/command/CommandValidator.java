@@ -136,7 +136,8 @@ public final class CommandValidator {
 
   private static void checkQuery(Query query) {
     switch (query.getKindCase()) {
-      case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY -> checkName("runId", query.getRunId());
+      case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY, FIND_RECEIVER ->
+          checkName("runId", query.getRunId());
       case LIST_RUNS -> {
         checkCursor(query.getListRuns().getCursor());
         checkText("workflow", query.getListRuns().getWorkflow(), Limits.MAX_NAME_BYTES);
@@ -293,7 +294,9 @@ public final class CommandValidator {
   }
 
   private static void checkCompletion(CompleteDelivery completion) {
-    if (completion.hasResult() || completion.getChildAnswersCount() == 0) {
+    if (completion.hasReceiver()) {
+      checkFinalResult(completion.getReceiver());
+    } else if (completion.hasResult() || completion.getChildAnswersCount() == 0) {
       checkFinalResult(completion.getResult());
     }
     completion.getChildAnswersList().forEach(answer -> checkFinalResult(answer.getResult()));

@@ -50,6 +50,9 @@ public interface DeliveryRules {
   /** Returns the first stamp of a message that is committed now. */
   long createStamp(LogContext context);
 
+  /** Returns whether sends are bound to instances, and lookups of receivers are answered. */
+  boolean bindsSends();
+
   /** Completes the command for the open send of {@code sender}. */
   void addressSend(SendEvent.Builder send, Run sender, LogContext context);
 

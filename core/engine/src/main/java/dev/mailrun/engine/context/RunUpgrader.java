@@ -4,6 +4,7 @@ import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.time.PartitionClock;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Task;
 
 /**
@@ -51,6 +52,14 @@ public interface RunUpgrader {
 
   /** Returns whether a run that a client starts at {@code indexTime} must have position keys. */
   default boolean requiresPositionKeys(long indexTime, long protocol1ActiveAt) {
+    return false;
+  }
+
+  /**
+   * Returns whether a purged run may have stored a send with {@code stamp} that made attempts
+   * before it was bound, given the answer to its lookup.
+   */
+  default boolean mayHaveReachedPurgedRun(long stamp, CommandResult receiver, LogContext context) {
     return false;
   }
 

@@ -12,6 +12,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.Addressee;
 import dev.mailrun.engine.format.PendingResend;
 import dev.mailrun.engine.format.Resend;
 import dev.mailrun.engine.format.RunRecord;
@@ -118,13 +119,10 @@ public final class Resends {
     return Command.newBuilder().setRunId(request.getTargetRunId()).setSend(send).build();
   }
 
-  /** Records the target's {@code result} for the first pending re-send. */
-  public static void completeResend(Run run, CommandResult result, LogContext context) {
+  /** Records the target's {@code answer} to the first pending re-send. */
+  public static void completeResend(Run run, CommandResult answer, LogContext context) {
     RunRecord.Builder record = run.record;
     PendingResend pending = record.getPendingResends(0);
-    boolean startsRun = !pending.getRequest().getStartWorkflow().isEmpty();
-    CommandResult answer =
-        context.deliveries().resolveAnswer(result, pending.getDeliveryStamp(), startsRun, context);
     if (DeliveryRules.isFenced(answer)) {
       long stamp = Math.max(pending.getDeliveryStamp(), answer.getRenewedStamp());
       record.setPendingResends(0, pending.toBuilder().setDeliveryStamp(stamp));
@@ -179,10 +177,14 @@ public final class Resends {
             .setTargetRunId(request.getTargetRunId())
             .setRequestToken(request.getRequestToken());
     run.mailbox.setEvent(request.getSequence(), letter.toBuilder().setResend(resend));
-    run.record.addPendingResends(
+    var pending =
         PendingResend.newBuilder()
             .setRequest(request)
-            .setDeliveryStamp(context.deliveries().createStamp(context)));
+            .setDeliveryStamp(context.deliveries().createStamp(context));
+    if (context.deliveries().bindsSends()) {
+      pending.setAddressee(Addressee.getDefaultInstance());
+    }
+    run.record.addPendingResends(pending);
     return PENDING;
   }
 }

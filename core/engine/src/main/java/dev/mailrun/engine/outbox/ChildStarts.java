@@ -40,7 +40,7 @@ final class ChildStarts {
       nextDeliveryId++;
     }
     return new Delivery(
-        run.record.getInstanceId(), deliveryId, commands, entry.getFollowingCount() > 0);
+        run.record.getInstanceId(), deliveryId, commands, entry.getFollowingCount() > 0, null);
   }
 
   /** Returns the number of delivery IDs that are complete: none, or all of {@code entry}. */

@@ -3,7 +3,6 @@ package dev.mailrun.engine.outbox;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
@@ -26,14 +25,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That also fences deliveries which got no answer. Their senders record a higher stamp in place
  * of an answer, and try again. Stamps are close to cluster time only so that this is rare.
+ *
+ * <p>Stamps do not decide which run a send reaches; {@link Addressees} does.
  */
 public class DeliveryFence implements DeliveryRules {
   /** Lets the next attempt arrive before other deliveries have raised the fence past its stamp. */
   private static final long MAX_RENEWAL_MARGIN_MILLIS = 10_000;
-
-  private static final CommandResult RECEIVER_MAY_BE_PURGED =
-      Results.create(
-          RESULT_CODE_UNKNOWN, "The target may have stored the event before its retention ended");
 
   private static final long MAX_START_DELAY_MILLIS = 120_000;
 
@@ -82,26 +79,25 @@ public class DeliveryFence implements DeliveryRules {
         : null;
   }
 
-  /** A run-to-run send counts as made when its sender recorded it, at or before its stamp. */
+  /**
+   * An attempt without an instance could reach the successor of a run that stored it. Its sender's
+   * partition is still to switch to this version, and then binds the send.
+   */
   @Override
   public @Nullable CommandResult checkAddressee(Run run, SendEvent send) {
-    boolean isStartedAfterSend =
+    boolean isUnbound =
         send.getDeliveryStamp() != 0
+            && send.getTargetInstanceId() == 0
             && !send.hasStart()
-            && send.getRemainingForwardCount() == 0
-            && !run.record.getPrecedesRewind()
-            && run.record.getStartedAt() > send.getDeliveryStamp();
-    return isStartedAfterSend ? RunResults.RUN_NOT_FOUND : null;
+            && send.getRemainingForwardCount() == 0;
+    return isUnbound
+        ? Results.create(RESULT_CODE_UNAVAILABLE, "A send of a run needs a targetInstanceId")
+        : null;
   }
 
   @Override
   public @Nullable CommandResult checkNewEvent(Run run, SendEvent send, LogContext context) {
-    if (send.getDeliveryStamp() == 0 || !context.clock().isStartedInEpoch(run.record, send)) {
-      return null;
-    }
-    // An attempt with another precedesTimeEpoch must not store the event after this answer.
-    raiseFence(run, send);
-    return RunResults.RUN_NOT_FOUND;
+    return null;
   }
 
   /** The fence covers that case in {@link #checkAcceptance}. */
@@ -146,13 +142,17 @@ public class DeliveryFence implements DeliveryRules {
 
   @Override
   public long createStamp(LogContext context) {
-    return context.clock().getMaxTrueTime();
+    return context.clock().getLatestTime();
+  }
+
+  @Override
+  public boolean bindsSends() {
+    return true;
   }
 
   @Override
   public void addressSend(SendEvent.Builder send, Run sender, LogContext context) {
     send.setDeliveryStamp(sender.record.getDeliveryStamp());
-    context.clock().addEpochAfterDelivery(send, sender.record);
   }
 
   @Override
@@ -177,7 +177,7 @@ public class DeliveryFence implements DeliveryRules {
         };
     return mayFollowPurge
             && context.clock().getLatestTime() - stamp >= context.policy().getRunRetentionMs() / 2
-        ? RECEIVER_MAY_BE_PURGED
+        ? RunResults.RECEIVER_MAY_BE_PURGED
         : answer;
   }
 
@@ -200,7 +200,7 @@ public class DeliveryFence implements DeliveryRules {
     return Math.max(run.record.getStartedAt() - 1, run.record.getDeliveryFence());
   }
 
-  private static void raiseFence(Run run, SendEvent send) {
+  protected static void raiseFence(Run run, SendEvent send) {
     run.record.setDeliveryFence(Math.max(run.record.getDeliveryFence(), send.getDeliveryStamp()));
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.engine.outbox;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
@@ -9,7 +10,9 @@ import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.Resends;
 import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.format.Addressee;
 import dev.mailrun.engine.format.Forwarding;
+import dev.mailrun.engine.format.PendingResend;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.keyscheme.KeySchemes;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * derived message is pending.
  */
 public final class Outbox {
+  private static final CommandResult ALREADY_COMPLETED =
+      Results.create(RESULT_CODE_TASK_LOST, "The delivery was already completed");
+
   private Outbox() {}
 
   public static boolean hasMessage(Run run) {
@@ -56,15 +62,27 @@ public final class Outbox {
     }
   }
 
+  /** Opens {@code entry}, which starts children or sends an event. */
+  public static void openDelivery(Run run, HistoryEntry entry, LogContext context) {
+    run.history.openDelivery(entry, context.deliveries().createStamp(context));
+    if (entry.hasSendEvent() && context.deliveries().bindsSends()) {
+      run.record.setAddressee(Addressee.getDefaultInstance());
+    }
+  }
+
   public static @Nullable Delivery getNextDelivery(Run run, LogContext context) {
     if (!hasMessage(run)) {
       return null;
     }
     if (!hasDerivedMessage(run)) {
-      return new Delivery(
-          run.record.getInstanceId(),
-          Resends.getDeliveryId(run),
-          Resends.buildCommand(run, context));
+      Command resend = Resends.buildCommand(run, context);
+      return resend.getSend().hasStart() || !context.deliveries().bindsSends()
+          ? new Delivery(run.record.getInstanceId(), Resends.getDeliveryId(run), resend)
+          : Addressees.createDelivery(
+              run,
+              Resends.getDeliveryId(run),
+              resend,
+              run.record.getPendingResends(0).getAddressee());
     }
     Command.Builder command;
     if (run.record.hasOpenDelivery()) {
@@ -73,6 +91,10 @@ public final class Outbox {
         return ChildStarts.buildDelivery(run, entry.getStartChild(), getDeliveryId(run), context);
       }
       command = buildSend(run, entry.getSendEvent(), context);
+      if (context.deliveries().bindsSends()) {
+        return Addressees.createDelivery(
+            run, getDeliveryId(run), command.build(), run.record.getAddressee());
+      }
     } else if (run.record.getParentNotificationPending()) {
       command = buildParentNotification(run);
     } else {
@@ -89,17 +111,69 @@ public final class Outbox {
         record.getPendingResendsCount() > 0 && deliveryId == Resends.getDeliveryId(run);
     boolean isPending = isResend || (hasDerivedMessage(run) && deliveryId == getDeliveryId(run));
     if (!isPending || completion.getInstanceId() != record.getInstanceId()) {
-      return Results.create(RESULT_CODE_TASK_LOST, "The delivery was already completed");
+      return ALREADY_COMPLETED;
     }
-    if (isResend) {
-      Resends.completeResend(run, completion.getResult(), context);
-      return RunResults.OK;
-    }
-    CommandResult answer = resolveAnswer(run, completion.getResult(), context);
     HistoryEntry entry =
-        record.hasOpenDelivery()
+        !isResend && record.hasOpenDelivery()
             ? run.history.getOpenDelivery()
             : HistoryEntry.getDefaultInstance();
+    PendingResend resend = isResend ? record.getPendingResends(0) : null;
+    boolean needsAddressee =
+        context.deliveries().bindsSends()
+            && (resend == null
+                ? entry.hasSendEvent()
+                : resend.getRequest().getStartWorkflow().isEmpty());
+    Addressee addressee = resend == null ? record.getAddressee() : resend.getAddressee();
+    if (completion.hasReceiver() != (needsAddressee && addressee.getInstanceId() == 0)) {
+      return ALREADY_COMPLETED;
+    }
+    CommandResult answer;
+    if (completion.hasReceiver()) {
+      answer = bindSend(run, resend, completion.getReceiver(), context);
+      if (answer == null) {
+        return RunResults.OK;
+      }
+    } else if (needsAddressee) {
+      answer = Addressees.resolveAttempt(completion.getResult());
+    } else {
+      answer = resolveAnswer(run, resend, completion.getResult(), context);
+    }
+    if (isResend) {
+      Resends.completeResend(run, answer, context);
+    } else {
+      completeDerivedMessage(run, entry, completion, answer, context);
+    }
+    return RunResults.OK;
+  }
+
+  /** Binds {@code resend} or else the open send, or returns the answer that ends it. */
+  private static @Nullable CommandResult bindSend(
+      Run run, @Nullable PendingResend resend, CommandResult receiver, LogContext context) {
+    RunRecord.Builder record = run.record;
+    boolean mayHaveAttempts = resend == null ? !record.hasAddressee() : !resend.hasAddressee();
+    long stamp = resend == null ? record.getDeliveryStamp() : resend.getDeliveryStamp();
+    if (mayHaveAttempts && context.upgrader().mayHaveReachedPurgedRun(stamp, receiver, context)) {
+      return RunResults.RECEIVER_MAY_BE_PURGED;
+    }
+    if (receiver.getCode() != RESULT_CODE_OK) {
+      return receiver;
+    }
+    var addressee = Addressee.newBuilder().setInstanceId(receiver.getInstanceId());
+    if (resend == null) {
+      record.setAddressee(addressee);
+    } else {
+      record.setPendingResends(0, resend.toBuilder().setAddressee(addressee));
+    }
+    return null;
+  }
+
+  private static void completeDerivedMessage(
+      Run run,
+      HistoryEntry entry,
+      CompleteDelivery completion,
+      CommandResult answer,
+      LogContext context) {
+    RunRecord.Builder record = run.record;
     int completedCount = 1;
     if (entry.hasStartChild()) {
       completedCount = ChildStarts.recordAnswers(run, entry.getStartChild(), completion, context);
@@ -117,7 +191,6 @@ public final class Outbox {
       UnreadEvents.completeForward(run, isStored(answer), context);
     }
     record.setCompletedDeliveryCount(record.getCompletedDeliveryCount() + completedCount);
-    return RunResults.OK;
   }
 
   public static String getFollowUpRunId(Run run) {
@@ -141,11 +214,20 @@ public final class Outbox {
         .setResult(isStored(answer) ? RESULT_CODE_ACCEPTED : answer.getCode())
         .setSequence(answer.getSequence());
     run.history.resolveDelivery(entry, now);
-    run.record.setDispatchAt(now);
+    run.record.clearAddressee().setDispatchAt(now);
   }
 
-  /** Resolves {@code result} if it answers a run-to-run send or a forward. */
-  private static CommandResult resolveAnswer(Run run, CommandResult result, LogContext context) {
+  /**
+   * Resolves {@code result} of a message that is bound to no instance, unless it starts a child.
+   */
+  private static CommandResult resolveAnswer(
+      Run run, @Nullable PendingResend resend, CommandResult result, LogContext context) {
+    if (resend != null) {
+      boolean startsRun = !resend.getRequest().getStartWorkflow().isEmpty();
+      return context
+          .deliveries()
+          .resolveAnswer(result, resend.getDeliveryStamp(), startsRun, context);
+    }
     if (run.record.hasOpenDelivery()) {
       return context
           .deliveries()

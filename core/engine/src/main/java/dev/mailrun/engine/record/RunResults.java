@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
@@ -16,6 +17,10 @@ public final class RunResults {
       Results.create(RESULT_CODE_RUN_NOT_FOUND, "The run does not exist");
   public static final CommandResult SLOT_MOVED =
       Results.create(RESULT_CODE_SLOT_MOVED, "The slot belongs to another partition");
+
+  public static final CommandResult RECEIVER_MAY_BE_PURGED =
+      Results.create(
+          RESULT_CODE_UNKNOWN, "The target may have stored the event before its retention ended");
 
   private RunResults() {}
 

@@ -17,6 +17,7 @@ import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.lifecycle.Lifecycle;
+import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -227,8 +228,7 @@ public final class Tasks {
         Waits.closeMailbox(run, context);
         return true;
       }
-      case START_CHILD, SEND_EVENT ->
-          run.history.openDelivery(entry, context.deliveries().createStamp(context));
+      case START_CHILD, SEND_EVENT -> Outbox.openDelivery(run, entry, context);
       default -> {
         run.history.append(entry.toBuilder(), List.of(), context.now());
         LastReads.recordStep(run, entry.getStep());

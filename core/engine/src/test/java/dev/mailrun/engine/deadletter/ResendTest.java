@@ -106,15 +106,28 @@ class ResendTest extends EngineTestBase {
   @Test
   void delayedAttemptOfARefusedResendIsRefusedToo() {
     createDeadLetter(run);
+    partition.startRun("late");
     run.resend(createResend("late"));
     Command delayedAttempt = run.getNextDelivery().command();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1));
     partition.runBackgroundWork();
-    partition.startRun("late");
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
     partition.startRun("target");
 
     assertThat(completeResend(run, createResend("target"))).isEqualTo(RESULT_CODE_ACCEPTED);
-    assertThat(partition.apply(delayedAttempt).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
+    assertThat(partition.apply(delayedAttempt).getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_TASK_LOST);
     assertThat(partition.getRun("late").listEvents()).isEmpty();
+  }
+
+  @Test
+  void resendToAnAbsentRunMakesNoAttempt() {
+    createDeadLetter(run);
+    ResendDeadLetter.Builder request = createResend("late");
+    run.resend(request);
+
+    assertThat(run.getNextDelivery()).isNull();
+    assertThat(run.resend(request).getCode()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
   }
 
   @Test

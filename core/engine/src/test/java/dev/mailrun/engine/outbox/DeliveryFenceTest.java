@@ -2,7 +2,6 @@ package dev.mailrun.engine.outbox;
 
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,20 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.Commands;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
-import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
-import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.StartChildEntry;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt of a delivery arrives long after the sender recorded the answer to another. */
 class DeliveryFenceTest extends EngineTestBase {
@@ -53,16 +46,6 @@ class DeliveryFenceTest extends EngineTestBase {
     partition.now -= RETENTION_MILLIS;
 
     assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
-  }
-
-  @Test
-  void receiverThatStartsAfterTheSendWasRecordedIsNotFound() {
-    run.sendToRun("receiver", "a");
-    partition.now++;
-    TestRun receiver = partition.startRun("receiver");
-
-    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
-    assertThat(receiver.listEvents()).isEmpty();
   }
 
   @Test
@@ -115,35 +98,6 @@ class DeliveryFenceTest extends EngineTestBase {
   }
 
   @Test
-  void sendThatAClosedRunRefusedSkipsItsSuccessorWhileTimeMayLag() {
-    TestRun receiver = partition.startRun("receiver");
-    receiver.complete();
-    partition.possibleLagMillis = 2 * RETENTION_MILLIS;
-    run.sendToRun("receiver", "a");
-    Command delayedAttempt = deliverAndGetAttempt();
-    closeAndPurge(receiver);
-    partition.startRun("receiver");
-    partition.apply(delayedAttempt);
-
-    assertThat(run.readHistory().getLast().getSendEvent().getResult())
-        .isEqualTo(RESULT_CODE_RUN_CLOSED);
-    assertThat(receiver.listEvents()).isEmpty();
-  }
-
-  @Test
-  void sendRefusedAsNotFoundSkipsARunThatStartsAfterARewind() {
-    run.sendToRun("receiver", "a");
-    Command delayedAttempt = deliverAndGetAttempt();
-    partition.now -= 60_000;
-    TestRun receiver = partition.startRun("receiver");
-    partition.apply(delayedAttempt);
-
-    assertThat(run.readHistory().getLast().getSendEvent().getResult())
-        .isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
-    assertThat(receiver.listEvents()).isEmpty();
-  }
-
-  @Test
   void startThatAnotherDeliveryFencedSucceeds() {
     TestRun parent = partition.startRun("parent");
     parent.startChild("child");
@@ -167,130 +121,6 @@ class DeliveryFenceTest extends EngineTestBase {
     earlierSender.deliverNext();
 
     assertThat(receiver.listEvents()).singleElement().matches(event -> event.getName().equals("a"));
-  }
-
-  @Test
-  void receiverThatStartsAfterARewindIsNotFoundByAnEarlierSend() {
-    run.sendToRun("receiver", "a");
-    restartCluster(-RETENTION_MILLIS);
-    partition.startRun("receiver");
-
-    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
-  }
-
-  @Test
-  void onlyTheSendThatPrecededARewindMissesANewReceiver() {
-    run.sendToRun("receiver", "a");
-    Command delayedAttempt = run.getNextDelivery().command();
-    restartCluster(-RETENTION_MILLIS);
-    TestRun receiver = partition.startRun("receiver");
-    run.send("adjusts-the-record", "r1");
-
-    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
-    partition.apply(delayedAttempt);
-    run.sendToRun("receiver", "b");
-    run.deliverNext();
-    assertThat(receiver.listEvents()).singleElement().matches(event -> event.getName().equals("b"));
-  }
-
-  @Test
-  void sendThatANewReceiverStoredIsReportedAsAcceptedAfterARewind() {
-    run.sendToRun("receiver", "a");
-    Command attempt = run.getNextDelivery().command();
-    restartCluster(-RETENTION_MILLIS);
-    partition.startRun("receiver");
-    partition.apply(attempt);
-
-    assertThat(deliverAndGetResult()).isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, -5000", "true, 0", "true, 5000", "false, -5000", "false, 5000"})
-  void epochOrdersASendAndAStartInAnotherPartition(boolean startsFirst, long advanceMillis) {
-    TestPartition destination = mode.createPartition();
-    destination.startRun(startsFirst ? "receiver" : "other");
-    partition.now += 10_000;
-    TestRun sender = partition.startRun("sender");
-    sender.sendToRun("receiver", "a");
-    restartCluster(-15_000);
-    partition.beginBatch();
-    destination.now += advanceMillis;
-    destination.timeEpoch = partition.timeEpoch;
-    destination.startRun(startsFirst ? "other" : "receiver");
-
-    assertThat(destination.apply(sender.getNextDelivery().command()).getCode())
-        .isEqualTo(startsFirst ? ResultCode.RESULT_CODE_ACCEPTED : RESULT_CODE_RUN_NOT_FOUND);
-  }
-
-  /** The restored cluster's epoch begins before either start. */
-  @ParameterizedTest
-  @CsvSource({"true, RESULT_CODE_ACCEPTED", "false, RESULT_CODE_RUN_NOT_FOUND"})
-  void restoredSendFromBeforeARewindFindsOnlyARestoredReceiver(
-      boolean startsFirst, ResultCode expected) {
-    TestPartition restored = mode.createPartition();
-    restored.timeEpoch = 7;
-    restored.beginBatch();
-    TestPartition destination = mode.createPartition();
-    destination.now += 1_000;
-    destination.startRun(startsFirst ? "receiver" : "other");
-    partition.now += 45_000;
-    run.sendToRun("receiver", "a");
-    restartCluster(-40_000);
-    partition.beginBatch();
-
-    restored.now = partition.now;
-    restored.restoreRows(
-        Stream.of(partition, destination).flatMap(source -> source.exportRows().stream()).toList(),
-        PartitionEngine.STATE_MACHINE_VERSION);
-    restored.now++;
-    restored.startRun(startsFirst ? "other" : "receiver");
-
-    assertThat(restored.apply(restored.getRun(run.runId()).getNextDelivery().command()).getCode())
-        .isEqualTo(expected);
-  }
-
-  /** In corrected time, the send is committed at 2,000 ms. */
-  @ParameterizedTest
-  @CsvSource({"2000, RESULT_CODE_ACCEPTED", "2001, RESULT_CODE_RUN_NOT_FOUND"})
-  void measuredCorrectionOrdersASendAndAStart(long startMillis, ResultCode expected) {
-    TestPartition destination = mode.createPartition();
-    destination.timeEpoch = partition.timeEpoch + 1;
-    destination.now += startMillis;
-    destination.startRun("receiver");
-    partition.now += 47_000;
-    run.sendToRun("receiver", "a");
-    restartCluster(-40_000);
-    partition.timeCorrectionMillis = 45_000;
-    partition.beginBatch();
-    partition.restart(SlotRange.ALL);
-
-    assertThat(destination.apply(run.getNextDelivery().command()).getCode()).isEqualTo(expected);
-  }
-
-  @Test
-  @ExpectedToFail("Without a measured correction, a commit before a rewind precedes the epoch")
-  void sendOfAPartitionThatMissedACorrectionFindsAnEarlierReceiver() {
-    TestPartition destination = mode.createPartition();
-    destination.timeEpoch = partition.timeEpoch + 1;
-    destination.now += 1_000;
-    destination.startRun("receiver");
-    partition.now += 45_000;
-    run.sendToRun("receiver", "a");
-    restartCluster(-40_000);
-    partition.beginBatch();
-
-    assertThat(destination.apply(run.getNextDelivery().command()).getCode())
-        .isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
-  }
-
-  @Test
-  @ExpectedToFail("Without a rewind, a new epoch does not order a send and a start")
-  void receiverThatStartsAfterACorrectionWithoutARewindIsNotFoundByAnEarlierSend() {
-    run.sendToRun("receiver", "a");
-    restartCluster(-500);
-    partition.startRun("receiver");
-
-    assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
   }
 
   @Test
@@ -475,11 +305,6 @@ class DeliveryFenceTest extends EngineTestBase {
     }
     assertThat(receiver.exists()).isFalse();
     return receiver;
-  }
-
-  private void restartCluster(long timeChangeMillis) {
-    partition.now += timeChangeMillis;
-    partition.timeEpoch++;
   }
 
   private ResultCode deliverAndGetResult() {

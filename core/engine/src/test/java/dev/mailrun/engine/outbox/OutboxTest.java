@@ -115,10 +115,12 @@ class OutboxTest extends EngineTestBase {
 
   @Test
   void staleCompletionDoesNotAnswerTheNextMessage() {
-    run.sendToRun("absent", "a");
+    partition.startRun("receiver");
+    run.sendToRun("receiver", "a");
     Delivery first = run.getNextDelivery();
     run.deliverNext();
-    run.sendToRun("absent", "b");
+    run.sendToRun("receiver", "b");
+    run.lookUpReceiver(partition);
 
     assertThat(run.completeDelivery(first, RunResults.RUN_NOT_FOUND).getCode())
         .isEqualTo(RESULT_CODE_TASK_LOST);

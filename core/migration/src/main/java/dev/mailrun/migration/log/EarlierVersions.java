@@ -29,9 +29,11 @@ public final class EarlierVersions implements Migration {
 
   @Override
   public DeliveryRules openDeliveries(PartitionMetadata stored) {
-    return getVersion(stored) <= 2
-        ? new Version2Deliveries(stored)
-        : Migration.super.openDeliveries(stored);
+    return switch (getVersion(stored)) {
+      case 1, 2 -> new Version2Deliveries(stored);
+      case 3 -> new Version3Deliveries(stored);
+      default -> Migration.super.openDeliveries(stored);
+    };
   }
 
   @Override

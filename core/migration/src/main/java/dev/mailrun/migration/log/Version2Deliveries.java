@@ -5,7 +5,6 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.PartitionMetadata;
-import dev.mailrun.engine.outbox.DeliveryFence;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * renewed. A receiver instead delays its refusal, or repeats it, until log time has passed the
  * stamp.
  */
-final class Version2Deliveries extends DeliveryFence {
+final class Version2Deliveries extends Version3Deliveries {
   private static final CommandResult ABSENCE_NOT_FINAL =
       Results.create(
           RESULT_CODE_UNAVAILABLE, "The run may still start before the time of the send");

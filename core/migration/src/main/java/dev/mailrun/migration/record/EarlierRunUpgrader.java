@@ -8,7 +8,9 @@ import dev.mailrun.engine.index.ListingIndex;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.time.PartitionClock;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
 
@@ -95,6 +97,16 @@ public class EarlierRunUpgrader implements RunUpgrader {
   @Override
   public boolean requiresPositionKeys(long indexTime, long protocol1ActiveAt) {
     return protocol1ActiveAt != 0 && indexTime - protocol1ActiveAt < PROTOCOL_1_EXPIRY_MILLIS;
+  }
+
+  /** Such an attempt reached only a run that had started by its stamp. */
+  @Override
+  public boolean mayHaveReachedPurgedRun(long stamp, CommandResult receiver, LogContext context) {
+    return (receiver.getInstanceId() == 0 || receiver.getStartedAt() > stamp)
+        && context
+            .deliveries()
+            .resolveAnswer(RunResults.RUN_NOT_FOUND, stamp, false, context)
+            .equals(RunResults.RECEIVER_MAY_BE_PURGED);
   }
 
   /**

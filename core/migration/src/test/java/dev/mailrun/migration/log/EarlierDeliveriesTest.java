@@ -6,7 +6,11 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.EngineTestBase;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
+import dev.mailrun.engine.outbox.Delivery;
+import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.migration.EarlierPartitions;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.MailboxEvent;
@@ -14,9 +18,12 @@ import dev.mailrun.protocol.ResultCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sends between runs of earlier state machine versions. */
 class EarlierDeliveriesTest extends EngineTestBase {
+  private static final long RETENTION_MILLIS = PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
+
   @Test
   void sendRefusedAsNotFoundIsNeverAcceptedByALaterRunInVersion1() {
     useVersion(1);
@@ -54,6 +61,65 @@ class EarlierDeliveriesTest extends EngineTestBase {
     run.sendToRun("receiver", "b");
     run.deliverNext();
     assertThat(receiver.listEvents()).extracting(MailboxEvent::getName).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendThatIsPendingAtTheUpgradeIsStoredOnce(boolean wasStored) {
+    useVersion(3);
+    TestRun receiver = partition.startRun("receiver");
+    run.sendToRun("receiver", "a");
+    Delivery delivery = run.getNextDelivery();
+    if (wasStored) {
+      partition.apply(delivery.command());
+      receiver.complete();
+    }
+    partition.now += RETENTION_MILLIS / 2;
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+
+    assertThat(partition.apply(delivery.command()).getCode()).isEqualTo(RESULT_CODE_UNAVAILABLE);
+    assertThat(run.completeDelivery(delivery, RunResults.RUN_NOT_FOUND).getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_TASK_LOST);
+    assertThat(deliverAndGetResult()).isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
+    assertThat(receiver.listEvents()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendThatAPurgedRunStoredBeforeTheUpgradeIsUnknown(boolean hasSuccessor) {
+    useVersion(3);
+    TestRun receiver = partition.startRun("receiver");
+    run.sendToRun("receiver", "a");
+    partition.apply(run.getNextDelivery().command());
+    receiver.closeMailbox();
+    receiver.complete();
+    partition.now += RETENTION_MILLIS;
+    for (int purgeCount = 0; purgeCount < 3; purgeCount++) {
+      receiver.purge();
+    }
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+    if (hasSuccessor) {
+      partition.startRun("receiver");
+    }
+
+    assertThat(deliverAndGetResult()).isEqualTo(ResultCode.RESULT_CODE_UNKNOWN);
+    assertThat(receiver.listEvents()).isEmpty();
+  }
+
+  /** Such a partition could still store an attempt that is bound to no instance. */
+  @Test
+  void partitionOfVersion3AnswersNoLookup() {
+    TestPartition destination = EarlierPartitions.createPartition(mode, 3);
+    TestRun receiver = destination.startRun("receiver");
+    run.sendToRun("receiver", "a");
+
+    assertThat(receiver.query(run.peekDelivery().lookup().toBuilder()).getCode())
+        .isEqualTo(RESULT_CODE_UNAVAILABLE);
+  }
+
+  private ResultCode deliverAndGetResult() {
+    run.deliverNext();
+    return run.readHistory().getLast().getSendEvent().getResult();
   }
 
   private void useVersion(int stateMachineVersion) {

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.item.InlineLimits;
+import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.migration.release.SeededWorkload.AcceptedEvent;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SlotRange;
 import java.io.IOException;
@@ -61,6 +64,7 @@ class ReleasedVersionsTest {
       workload.restoreBackup(PartitionEngine.STATE_MACHINE_VERSION);
     }
     workload.version = PartitionEngine.STATE_MACHINE_VERSION;
+    workload.lookupHandler = (runId, delivery) -> lookUpReceiver(workload, runId, delivery);
     for (int entryCount : List.of(1, 300, workload.profile.entryCount())) {
       workload.applyEntries(entryCount);
       assertEventsAreDeduplicated(workload);
@@ -72,6 +76,14 @@ class ReleasedVersionsTest {
               });
     }
     assertRunsAreDeletedCompletely(workload);
+  }
+
+  private static void lookUpReceiver(SeededWorkload workload, String runId, Delivery delivery) {
+    Query lookup = delivery.lookup();
+    QueryResult answer =
+        workload.partition.callPinned(
+            lookup.getRunId(), receiver -> workload.partition.engine.query(receiver, lookup));
+    workload.partition.apply(delivery.createBinding(runId, answer.getReceiver()));
   }
 
   private static List<String> readReleasedDigests(int version, int seed) throws IOException {

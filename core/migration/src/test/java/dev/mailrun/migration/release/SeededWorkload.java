@@ -18,6 +18,7 @@ import dev.mailrun.protocol.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -70,6 +71,9 @@ public final class SeededWorkload {
   private int settingsRevision;
   private boolean timeoutsHeld;
   private int referenceCount;
+
+  /** Records the lookup of a sender's receiver, which the released engines cannot compile. */
+  BiConsumer<String, Delivery> lookupHandler = (runId, delivery) -> {};
 
   SeededWorkload(int seed, TracedPartition.EngineFactory engineFactory) {
     this.partition = new TracedPartition(engineFactory);
@@ -219,6 +223,10 @@ public final class SeededWorkload {
   void deliverMessage(String runId) {
     Delivery delivery = partition.callPinned(runId, partition.engine::getNextDelivery);
     if (delivery == null) {
+      return;
+    }
+    if (delivery.commands().isEmpty()) {
+      lookupHandler.accept(runId, delivery);
       return;
     }
     Command command = delivery.command();

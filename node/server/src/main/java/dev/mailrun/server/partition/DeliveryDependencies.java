@@ -8,6 +8,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.server.partition.format.DependencyMetadata;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated record of how far the logs of other partitions had come when they sent deliveries
- * to this one, or answered its deliveries.
+ * to this one, or answered its deliveries and its lookups of receivers.
  *
  * <p>A fork resumes each partition from its newest copy. A sender's copy may then have a completed
  * delivery that the receiver's lacks, and nothing would repeat it. Or a receiver's copy may have
@@ -91,6 +92,13 @@ final class DeliveryDependencies {
         : answer.toBuilder().setFirstSlot(firstSlot).setLogPosition(position).build();
   }
 
+  /** Returns the answer to a lookup, with the position of the last applied entry. */
+  QueryResult addPosition(QueryResult answer, int firstSlot) {
+    return answer.hasReceiver()
+        ? answer.toBuilder().setReceiver(addPosition(answer.getReceiver(), firstSlot)).build()
+        : answer;
+  }
+
   /** Returns a delivery with the position of the last applied entry, if there is one. */
   Command addPosition(Command delivery, int firstSlot) {
     return position == 0
@@ -104,6 +112,7 @@ final class DeliveryDependencies {
 
   void recordCompletion(CompleteDelivery completion) {
     recordAnswer(completion.getResult());
+    recordAnswer(completion.getReceiver());
     completion.getChildAnswersList().forEach(answer -> recordAnswer(answer.getResult()));
   }
 

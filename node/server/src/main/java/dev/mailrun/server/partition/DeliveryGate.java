@@ -25,6 +25,14 @@ public final class DeliveryGate {
     }
   }
 
+  /**
+   * Returns whether a lookup of a receiver must be refused. It could name a run that started after
+   * the snapshot of its partition, in a sender whose snapshot is still to be taken.
+   */
+  public boolean isBlocked() {
+    return blocked;
+  }
+
   void setBlocked(boolean blocked) {
     this.blocked = blocked;
   }

@@ -6,6 +6,7 @@ import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import java.util.Map;
 
 /**
  * Delivers the commands that runs address to other runs. A command is repeated until its answer is
- * recorded; the receiver deduplicates it.
+ * recorded; the receiver deduplicates it. A send to an existing run first looks up its receiver,
+ * and leaves only once the sender's log has that instance.
  *
  * <p>Each destination partition is a group of the queue, so an unavailable one delays no other. A
  * run is in group 0 until it is loaded, which reveals its destination. Each start of a batch of
@@ -23,7 +25,6 @@ import java.util.Map;
  */
 final class OutboxService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
-  private static final long LOG_TIME_CHECK_INTERVAL_MILLIS = 20;
 
   private record Attempt(Command command, int group, int tokenCount, int reservedBytes) {
     int getSizeBytes() {
@@ -33,7 +34,6 @@ final class OutboxService extends DueIndexService {
 
   private final CommandRouter router;
   private final DestinationBudget destinations;
-  private boolean isLogTimeChecked;
 
   OutboxService(Leadership leadership, CommandRouter router, DestinationBudget destinations) {
     super(
@@ -43,19 +43,6 @@ final class OutboxService extends DueIndexService {
         limitTokens(leadership, MAX_TOKENS_IN_FLIGHT));
     this.router = router;
     this.destinations = destinations;
-  }
-
-  /** A send states that it preceded a rewind, so a new leader logs a due rewind first. */
-  @Override
-  public void poll() {
-    NodeTime time = leadership.getContext().time();
-    isLogTimeChecked =
-        isLogTimeChecked || (time.isConfirmed() && !leadership.getProposer().isRewindDue());
-    if (isLogTimeChecked) {
-      super.poll();
-    } else {
-      time.requestTurnAfter(LOG_TIME_CHECK_INTERVAL_MILLIS);
-    }
   }
 
   @Override
@@ -79,11 +66,17 @@ final class OutboxService extends DueIndexService {
       return;
     }
     job.holdTokens(0, 0);
+    Query lookup = delivery.lookup();
+    if (lookup != null) {
+      reservation.releaseBytes();
+      findReceiver(run, delivery, lookup, job);
+      return;
+    }
     List<Attempt> attempts = admitCommands(delivery, reservation);
     reservation.shrinkTo(
         destinations.isExhausted() ? attempts.stream().mapToInt(Attempt::getSizeBytes).sum() : 0);
     if (attempts.isEmpty()) {
-      job.deferToGroup(run, getDestinationGroup(delivery.command()));
+      job.deferToGroup(run, getDestinationGroup(delivery.command().getRunId()));
       return;
     }
     Map<String, CommandResult> answersByRunId = new LinkedHashMap<>();
@@ -108,11 +101,31 @@ final class OutboxService extends DueIndexService {
     }
   }
 
+  private void findReceiver(RunHandle run, Delivery delivery, Query lookup, Job job) {
+    int group = getDestinationGroup(lookup.getRunId());
+    if (!hasRoom(group)) {
+      job.deferToGroup(run, group);
+      return;
+    }
+    job.holdTokens(group, 1);
+    router.query(
+        lookup,
+        answer -> {
+          if (answer.hasReceiver()) {
+            leadership.submit(
+                delivery.createBinding(run.getRunId(), answer.getReceiver()),
+                result -> job.complete(run, !Results.isRetryable(result)));
+          } else {
+            job.complete(run, false);
+          }
+        });
+  }
+
   /** Takes tokens for the commands whose destinations have room. A later job sends the others. */
   private List<Attempt> admitCommands(Delivery delivery, ReadBudget.Reservation reservation) {
     List<Attempt> attempts = new ArrayList<>();
     for (Command command : delivery.commands()) {
-      int group = getDestinationGroup(command);
+      int group = getDestinationGroup(command.getRunId());
       int tokenCount = 1 + leadership.getScheduler().chargeBytes(command.getSerializedSize());
       if (hasRoom(group)) {
         addTokensInFlight(group, tokenCount);
@@ -124,8 +137,8 @@ final class OutboxService extends DueIndexService {
     return attempts;
   }
 
-  private int getDestinationGroup(Command command) {
-    return 1 + router.getPartitionIndex(command.getRunId());
+  private int getDestinationGroup(String runId) {
+    return 1 + router.getPartitionIndex(runId);
   }
 
   private void recordAnswers(

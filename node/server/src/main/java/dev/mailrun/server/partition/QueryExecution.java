@@ -165,7 +165,9 @@ public final class QueryExecution {
   private void answerQuery(RunHandle run) {
     if (run.getDeadline() > leadership.getEngine().getLogTime()
         || leadership.getEngine().isTimeoutHeld(run)) {
-      callback.accept(leadership.getEngine().query(run, query));
+      QueryResult result = leadership.getEngine().query(run, query);
+      int firstSlot = leadership.getReplica().getSlots().firstSlot();
+      callback.accept(leadership.getDependencies().addPosition(result, firstSlot));
       return;
     }
     // The log has decided the wait. Recording that first gives all readers the same entry.

@@ -260,7 +260,7 @@ public final class RequestHandler {
   private static @Nullable CommandResult checkQuery(ClientSession session, Query query) {
     return session.getRights().stream().anyMatch(right -> right.permits(query))
         ? CommandValidator.validate(query)
-        : createDenial(Right.READ);
+        : createDenial(query.hasFindReceiver() ? Right.NODE : Right.READ);
   }
 
   private @Nullable CommandResult handleQuery(ClientSession session, Request request) {
@@ -289,6 +289,8 @@ public final class RequestHandler {
             responder.accept(NodeResults.NOT_LEADER);
           } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
             responder.accept(NodeResults.OVERLOADED);
+          } else if (result.hasReceiver() && partitions.getDeliveryGate().isBlocked()) {
+            responder.accept(NodeResults.DELIVERIES_BLOCKED);
           } else {
             session.respond(Response.newBuilder().setId(requestId).setQueryResult(result).build());
           }
@@ -309,7 +311,8 @@ public final class RequestHandler {
       case KIND_NOT_SET -> Slots.computeSlot(request.getCommand().getRunId());
       case LIST_RUNS -> query.getListRuns().getCursor().getSlot();
       case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor().getSlot();
-      case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY -> Slots.computeSlot(query.getRunId());
+      case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY, FIND_RECEIVER ->
+          Slots.computeSlot(query.getRunId());
     };
   }
 

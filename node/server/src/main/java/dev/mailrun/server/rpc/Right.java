@@ -39,6 +39,9 @@ public enum Right {
 
   /** Returns whether this right is enough for {@code query}. */
   boolean permits(Query query) {
+    if (query.hasFindReceiver()) {
+      return this == NODE;
+    }
     return this == READ || (this == WORKER && query.hasReadHistory());
   }
 }

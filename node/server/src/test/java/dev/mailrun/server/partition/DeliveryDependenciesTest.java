@@ -7,6 +7,8 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.QueryResult;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -36,6 +38,23 @@ class DeliveryDependenciesTest {
   @ExpectedToFail("Before state machine version 3, an answer has no log position")
   void forkMustVerifyADeliveryOfVersion2() {
     assertForkNeedsVerification(2);
+  }
+
+  /** Otherwise a fork could have a send that is bound to a run which it lacks. */
+  @Test
+  void forkMustVerifyALookup() {
+    var policy = PartitionPolicy.newBuilder().setStateMachineVersion(4);
+    var receiver = new DeliveryDependencies(ByteString.EMPTY);
+    var sender = new DeliveryDependencies(ByteString.EMPTY);
+    receiver.beginEntry(CommandBatch.getDefaultInstance(), policy.build(), 1);
+    var answer = QueryResult.newBuilder().setReceiver(CommandResult.getDefaultInstance()).build();
+    sender.beginEntry(CommandBatch.getDefaultInstance(), policy.build(), 2);
+    sender.recordCompletion(
+        CompleteDelivery.newBuilder()
+            .setReceiver(receiver.addPosition(answer, 7).getReceiver())
+            .build());
+
+    assertThat(sender.findDependency(0)).isEqualTo(Map.entry(7, 1_000L));
   }
 
   private static void assertForkNeedsVerification(int deliveryVersion) {

@@ -1,9 +1,11 @@
 package dev.mailrun.simulator.runtime;
 
+import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A host on the simulated network, which runs one process at a time. */
 public final class Machine {
@@ -26,6 +28,7 @@ public final class Machine {
   private final Map<String, String> hostOverrides = new HashMap<>();
   private final String name;
   private final MachineClock clock;
+  UnaryOperator<MessageLite> frameTransformer = UnaryOperator.identity();
 
   Machine(SimulatedNetwork network, String name, SplittableRandom random) {
     this.network = network;
@@ -103,6 +106,11 @@ public final class Machine {
   /** Drops or repeats this share of the frames that the machine sends between peer ports. */
   public void setPeerFrameFaultProbability(double probability) {
     peerFrameFaultProbability = probability;
+  }
+
+  /** Rewrites each frame that this machine sends. */
+  public void setFrameTransformer(UnaryOperator<MessageLite> transformer) {
+    frameTransformer = transformer;
   }
 
   @Override

@@ -107,7 +107,7 @@ final class SimulatedConnection implements Connection {
       return;
     }
     network.onFrameSent(message);
-    byte[] bytes = message.toByteArray();
+    byte[] bytes = process.machine.frameTransformer.apply(message).toByteArray();
     network.scheduler.addToTraceHash(Arrays.hashCode(bytes));
     Machine machine = process.machine;
     if (++sentFrameCount > HANDSHAKE_FRAME_COUNT

@@ -196,6 +196,11 @@ final class EngineNode implements Network, KeyValueReader {
     if (delivery == null) {
       return false;
     }
+    Query lookup = delivery.lookup();
+    if (lookup != null) {
+      apply(delivery.createBinding(run.getRunId(), query(lookup).getReceiver()));
+      return true;
+    }
     // Leaves a part of a large batch unanswered, as an unavailable partition would.
     Map<String, CommandResult> answers = new HashMap<>();
     delivery.commands().reversed().stream()
