@@ -4,12 +4,13 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
-import dev.mailrun.engine.command.CommandValidator;
 import dev.mailrun.engine.outbox.Delivery;
-import dev.mailrun.engine.query.Listings;
+import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -18,6 +19,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
@@ -75,7 +77,7 @@ final class LocalPartition {
   }
 
   CommandResult apply(Command command) {
-    CommandResult refusal = CommandValidator.validate(command);
+    CommandResult refusal = CommandHandlers.validateCommand(command);
     if (refusal != null) {
       return refusal;
     }
@@ -95,11 +97,11 @@ final class LocalPartition {
   }
 
   QueryResult query(Query query) {
-    if (!query.hasListRuns() && !query.hasListDeadLetters()) {
+    if (!Queries.isListing(query)) {
       return callPinned(query.getRunId(), run -> engine.query(run, query));
     }
-    return Listings.list(
-        storeChanges(), SlotRange.ALL, Listings.addTime(query, time), engine.getContext());
+    return QueryHandlers.listPage(
+        storeChanges(), SlotRange.ALL, ListRunsHandler.addTime(query, time), engine.getContext());
   }
 
   /** Makes a checkpoint, and returns the store. */

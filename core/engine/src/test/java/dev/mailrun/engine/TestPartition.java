@@ -8,12 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
-import dev.mailrun.engine.command.CommandValidator;
-import dev.mailrun.engine.index.DeadLetterIndex;
+import dev.mailrun.engine.deadletter.DeadLetterIndex;
 import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.SealLimits;
-import dev.mailrun.engine.query.Listings;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -85,9 +83,9 @@ public final class TestPartition {
 
   /** Applies a command of the current batch, and records its effects. */
   public CommandResult applyToHandle(RunHandle run, Command command) {
-    deadLetterCount -= run.getIndexEntries().deadLetterCount();
+    deadLetterCount -= (run.getRun() == null ? 0 : run.getRun().record.getDeadLetterCount());
     CommandEffects effects = engine.apply(run, command);
-    deadLetterCount += run.getIndexEntries().deadLetterCount();
+    deadLetterCount += (run.getRun() == null ? 0 : run.getRun().record.getDeadLetterCount());
     effects.dueIndexes().forEach(index -> recordNotification(index, run));
     if (effects.closedRun()) {
       closedRunIds.add(run.getRunId());
@@ -110,7 +108,7 @@ public final class TestPartition {
   }
 
   public CommandResult apply(Command command) {
-    assertThat(CommandValidator.validate(command)).isNull();
+    assertThat(CommandHandlers.validateCommand(command)).isNull();
     if (restartsBeforeCommands) {
       restart(SlotRange.ALL);
     }
@@ -251,9 +249,9 @@ public final class TestPartition {
     do {
       int firstSlot = page.getNextCursor().getSlot() / halfCount * halfCount;
       Query query = createQuery.apply(page.getNextCursor()).build();
-      assertThat(CommandValidator.validate(query)).isNull();
+      assertThat(QueryHandlers.validateQuery(query)).isNull();
       page =
-          Listings.list(
+          QueryHandlers.listPage(
               store, new SlotRange(firstSlot, firstSlot + halfCount), query, engine.getContext());
       assertThat(page.getCode()).isEqualTo(RESULT_CODE_OK);
       pages.add(page);

@@ -6,7 +6,7 @@ import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.Envelope;
 import dev.mailrun.cluster.wire.PeerFrame;
-import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.SlotRange;
@@ -193,7 +193,7 @@ final class DeliveryRecord {
   }
 
   private void recordCommand(int groupId, long index, Command command) {
-    if (CommandValidator.isOutboxCommand(command)) {
+    if (OutboxCommands.isOutboxCommand(command)) {
       var reception = new Position(findSlots(groupId), index);
       lastReceptions.put(
           List.of(command.getSenderSlot(), reception.slots().firstSlot()), reception);

@@ -4,16 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.item.InlineLimits;
-import dev.mailrun.engine.query.Listings;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.engine.wait.TimerIndex;
 import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.CloseMailboxEntry;
@@ -202,7 +203,8 @@ final class FormatSweepScenario {
         .setWorkflow("listed")
         .setLimit(1)
         .setCursor(previousPage.getNextCursor());
-    return Listings.list(sourceStore, SlotRange.ALL, query.build(), sourceEngine.getContext());
+    return QueryHandlers.listPage(
+        sourceStore, SlotRange.ALL, query.build(), sourceEngine.getContext());
   }
 
   private void checkRemainingPages(QueryResult firstPage) {
@@ -234,12 +236,12 @@ final class FormatSweepScenario {
     if (!node.isInMap()) {
       return;
     }
-    int expected = DueIndex.readTimerGroup(sourceStore, SLEEPING_RUN_ID);
+    int expected = TimerIndex.readGroup(sourceStore, SLEEPING_RUN_ID);
     try (var cursor =
         node.getStore().openCursor(Table.TIMERS, Slots.encodeKeyPrefix(Slots.COUNT))) {
       for (boolean valid = cursor.seek(Slots.encodeKeyPrefix(0)); valid; valid = cursor.next()) {
         if (DueIndex.decodeKey(cursor.getKey()).runId().equals(SLEEPING_RUN_ID)
-            && DueIndex.decodeTimerGroup(cursor.getValue()) != expected) {
+            && DueIndex.decodeGroup(cursor.getValue()) != expected) {
           throw new Violation("WAIT-10", "a converted timer does not have group " + expected);
         }
       }
@@ -324,7 +326,7 @@ final class FormatSweepScenario {
   private static boolean lacksSleepingRun(SimulatedNode node) {
     int slot = Slots.computeSlot(SLEEPING_RUN_ID);
     return node.listReplicas().stream().anyMatch(replica -> replica.slots().contains(slot))
-        && DueIndex.readTimerGroup(node.getStore(), SLEEPING_RUN_ID) == 0;
+        && TimerIndex.readGroup(node.getStore(), SLEEPING_RUN_ID) == 0;
   }
 
   private void checkRuns(Operator operator) {

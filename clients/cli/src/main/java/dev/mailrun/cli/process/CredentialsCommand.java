@@ -68,10 +68,10 @@ public final class CredentialsCommand {
               required = true,
               paramLabel = "LIST",
               description = "One or more of send, worker, read and admin, separated by commas.")
-          String rights)
+          String permissions)
       throws IOException {
     var credentials = new CredentialsDirectory(directory);
-    credentials.addToken(name, TokenTable.parseRights(rights));
+    credentials.addToken(name, TokenTable.parsePermissions(permissions));
     print("Wrote %s%n", credentials.getTokenFile(name));
     print(RESTART_NOTICE, credentials.getNodeDirectory());
   }

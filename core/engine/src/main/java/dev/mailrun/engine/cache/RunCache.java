@@ -3,6 +3,8 @@ package dev.mailrun.engine.cache;
 import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.context.RunUpgrader;
+import dev.mailrun.engine.index.IndexEntries;
+import dev.mailrun.engine.index.IndexSchema;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.ItemKey;
 import dev.mailrun.engine.item.RunItems;
@@ -37,6 +39,7 @@ public final class RunCache {
   private final KeyValueReader store;
   private final WriteBuffer writeBuffer;
   private final InlineLimits limits;
+  private final IndexSchema indexes;
   private final MemoryPrefetcher prefetcher = new MemoryPrefetcher();
   private long capacityBytes;
   private final Map<String, RunHandle> handles = new HashMap<>();
@@ -51,7 +54,9 @@ public final class RunCache {
   private String lastWorkflow = "";
   private RunUpgrader upgrader = RunUpgrader.NONE;
 
-  public RunCache(KeyValueReader store, long capacityBytes, InlineLimits limits) {
+  public RunCache(
+      KeyValueReader store, long capacityBytes, InlineLimits limits, IndexSchema indexes) {
+    this.indexes = indexes;
     this.store = store;
     this.writeBuffer = new WriteBuffer(store);
     this.capacityBytes = capacityBytes;
@@ -112,6 +117,10 @@ public final class RunCache {
 
   byte @Nullable [] readRecord(byte[] runKey) {
     return store.get(Table.RUNS, runKey);
+  }
+
+  IndexEntries deriveIndexEntries(@Nullable Run run) {
+    return new IndexEntries(indexes, run);
   }
 
   InlineLimits getInlineLimits() {

@@ -8,17 +8,11 @@ import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.ItemKey;
 import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.engine.task.RepeatedCommits;
-import dev.mailrun.engine.wait.TimerEntry;
-import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.FailTask;
-import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.RunStatus;
 import java.util.Map;
 import java.util.Set;
@@ -118,12 +112,12 @@ public final class RunHandle {
 
   /** Returns the status, which is unspecified if the run does not exist. */
   public RunStatus getStatus() {
-    return getIndexEntries().status();
+    return getIndexEntries().getStatus();
   }
 
   /** Returns the workflow, which is empty if the run does not exist. */
   public String getWorkflow() {
-    return getIndexEntries().workflow();
+    return getIndexEntries().getWorkflow();
   }
 
   /** Returns the time of the run's entry in a due index, or {@link Long#MAX_VALUE}. */
@@ -131,17 +125,10 @@ public final class RunHandle {
     return getIndexEntries().getDueTime(index);
   }
 
-  public int getTimerGroup() {
-    IndexEntries entries = getIndexEntries();
-    return entries.timerGroup() == TimerEntry.NO_GROUP && entries.timerTime() != IndexEntries.ABSENT
-        ? TimerEntry.computeGroup(requireNonNull(getRun()).record)
-        : Math.max(entries.timerGroup(), 0);
-  }
-
   /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. TIMERS may be due sooner. */
   public long getDeadline() {
     Run decoded = getRun();
-    return decoded == null ? Long.MAX_VALUE : Waits.getDeadline(decoded);
+    return decoded == null ? Long.MAX_VALUE : decoded.getDeadline();
   }
 
   /**
@@ -173,11 +160,11 @@ public final class RunHandle {
   }
 
   /** Returns false if {@link Run#hasUnsealedItems} is known to be false without decoding. */
-  boolean mayHaveUnsealedItems() {
+  public boolean mayHaveUnsealedItems() {
     return run != null || mayHaveUnsealedItems;
   }
 
-  InlineLimits getInlineLimits() {
+  public InlineLimits getInlineLimits() {
     return cache.getInlineLimits();
   }
 
@@ -185,11 +172,6 @@ public final class RunHandle {
   public boolean hasReadSearch() {
     Run current = getRun();
     return current != null && current.record.hasReadSearch();
-  }
-
-  /** Returns about how many items the next purge of the run touches, besides sealed entries. */
-  public int estimatePurgedItemCount() {
-    return Retention.estimateItemCount(requireNonNull(getRun()));
   }
 
   /** Returns whether a task has failed since the run last suspended, also if it was resumed. */
@@ -213,18 +195,6 @@ public final class RunHandle {
     return decoded == null ? 0 : decoded.record.getMinWorkerProtocolVersion();
   }
 
-  /** Returns whether a worker of protocol version 1 would give the run other idempotency keys. */
-  public boolean expectsOccurrenceKeys() {
-    Run decoded = getRun();
-    return decoded != null && KeySchemes.allowsOccurrence(decoded);
-  }
-
-  /** Returns whether the run has handler work, and the history that {@code task} describes. */
-  public boolean matchesTask(ReclaimTask task) {
-    Run decoded = getRun();
-    return decoded != null && RepeatedCommits.matchesTask(decoded, task);
-  }
-
   /** Returns a failure without a cause, for a task at the current position of an existing run. */
   public FailTask.Builder createTaskFailure() {
     Run decoded = requireNonNull(getRun());
@@ -236,7 +206,7 @@ public final class RunHandle {
 
   public IndexEntries getIndexEntries() {
     if (indexEntries == null) {
-      indexEntries = IndexEntries.derive(getRun());
+      indexEntries = cache.deriveIndexEntries(getRun());
     }
     return indexEntries;
   }
@@ -268,7 +238,7 @@ public final class RunHandle {
       encoded = null;
       hasDeletedRun = true;
     }
-    indexEntries = IndexEntries.derive(updatedRun);
+    indexEntries = cache.deriveIndexEntries(updatedRun);
   }
 
   /** Adds the changes of a dirty handle to {@code batch}, which makes it clean. */
@@ -316,6 +286,14 @@ public final class RunHandle {
         : null;
   }
 
+  /** Returns a prefetch on the current state, or null if no event or entry ever left the record. */
+  public @Nullable ItemPrefetch createSpilledPrefetch(Consumer<Run> operation) {
+    Run current = getRun();
+    return current != null && current.hasSpilledItems()
+        ? new ItemPrefetch(this, current.encode(), operation)
+        : null;
+  }
+
   void setPrefetchedItems(Map<ItemKey, byte @Nullable []> values) {
     cache.setPrefetchedItems(values);
   }
@@ -325,7 +303,7 @@ public final class RunHandle {
     indexEntries = null;
   }
 
-  boolean hasSealedFormat() {
+  public boolean hasSealedFormat() {
     return encoded != null && RecordCodec.hasSealedFormat(encoded);
   }
 
@@ -339,8 +317,8 @@ public final class RunHandle {
     return (long) getEncodedSize()
         + key.length
         + runId.length()
-        + (indexEntries == null ? 0 : indexEntries.timerTime())
-        + (storedIndexEntries == null ? 0 : storedIndexEntries.timerTime());
+        + (indexEntries == null ? 0 : indexEntries.touchObjects())
+        + (storedIndexEntries == null ? 0 : storedIndexEntries.touchObjects());
   }
 
   public int getEncodedSize() {

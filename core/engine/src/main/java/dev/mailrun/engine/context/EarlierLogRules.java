@@ -3,7 +3,8 @@ package dev.mailrun.engine.context;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
-import org.jspecify.annotations.Nullable;
+import dev.mailrun.protocol.PurgeRun;
+import java.util.Map;
 
 /**
  * The points at which log entries of an earlier state machine version have another effect. The
@@ -168,6 +169,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether the scan whose progress {@code purge} reports made the present conversions. */
+  default boolean isSweepCurrent(PurgeRun purge) {
+    return purge.getScannedForUpgrades();
+  }
+
   /** Returns true if it has set the group of the run's TIMERS entry in place of the engine. */
   default boolean overrideTimerGroup(RunRecord.Builder record) {
     return false;
@@ -191,7 +197,7 @@ public interface EarlierLogRules {
   /**
    * Is called after each change of {@code run}, before its schedules are updated.
    *
-   * @param previousDeadLetterValue the value of its DEAD_LETTERS entry before the change
+   * @param previousDeadLetterRows its rows in DEAD_LETTERS before the change
    */
-  default void onRunChanged(Run run, @Nullable ByteString previousDeadLetterValue) {}
+  default void onRunChanged(Run run, Map<ByteString, ByteString> previousDeadLetterRows) {}
 }

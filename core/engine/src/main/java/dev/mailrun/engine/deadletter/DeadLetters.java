@@ -148,7 +148,7 @@ public final class DeadLetters {
             .setDecodeError(letter.getDecodeFailure().getMessage());
     LastReadOrBuilder read = LastReads.getRead(run);
     CompletedSteps steps =
-        LastReads.containsEvent(read, sequence, letter)
+        Mailbox.isInRead(read, sequence, letter)
             ? read.getCompletedSteps()
             : getStoredSteps(run, letter);
     if (steps.getCount() > 0) {

@@ -13,7 +13,6 @@ import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.WaitEntry;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -99,7 +98,7 @@ public final class LastReads {
 
   /** Records that an event in the state READ becomes a dead letter by itself. */
   static void recordUndecodable(Run run, long sequence, StoredEvent event) {
-    if (containsEvent(getRead(run), sequence, event)) {
+    if (Mailbox.isInRead(getRead(run), sequence, event)) {
       LastRead.Builder read = run.record.getLastReadBuilder();
       read.setEventCount(read.getEventCount() - 1);
       addToRetainedCount(run, event, -1);
@@ -116,7 +115,7 @@ public final class LastReads {
   static long findStepsSequence(Run run, long sequence, StoredEvent event) {
     LastReadOrBuilder read = getRead(run);
     return read.getUndecodableSequencesCount() == Limits.MAX_OUTCOME_EVENTS
-            && containsEvent(read, sequence, event)
+            && Mailbox.isInRead(read, sequence, event)
         ? read.getUndecodableSequences(0)
         : 0;
   }
@@ -142,12 +141,6 @@ public final class LastReads {
   /** Returns the last read, which is empty if the run has none. */
   public static LastReadOrBuilder getRead(Run run) {
     return run.record.getLastReadOrBuilder();
-  }
-
-  public static boolean containsEvent(LastReadOrBuilder read, long sequence, StoredEvent event) {
-    return event.getDrained()
-        ? read.getFirstDrainedSequence() != 0 && sequence >= read.getFirstDrainedSequence()
-        : Collections.binarySearch(read.getSequencesList(), sequence) >= 0;
   }
 
   /** Ends the last read. It touches a bounded number of events. */

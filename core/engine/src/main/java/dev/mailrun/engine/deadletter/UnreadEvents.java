@@ -31,7 +31,7 @@ public final class UnreadEvents {
     if (!run.isClosed()) {
       return event.getState();
     }
-    boolean isInLastRead = LastReads.containsEvent(LastReads.getRead(run), sequence, event);
+    boolean isInLastRead = Mailbox.isInRead(LastReads.getRead(run), sequence, event);
     if (isInLastRead && !LastReads.isUndelivered(run)) {
       return EVENT_STATE_DEAD_LETTER;
     }

@@ -1,6 +1,7 @@
 package dev.mailrun.engine.history;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEntry;
@@ -11,7 +12,7 @@ import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.engine.mailbox.Mailbox;
-import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
@@ -76,7 +77,7 @@ public final class History {
     HistoryEntry recorded = entry.setRecordedAt(now).build();
     entries.add(toStoredEntry(recorded).addAllEventSequences(eventSequences).build(), 0);
     record.setHistoryBytes(record.getHistoryBytes() + recorded.getSerializedSize());
-    Sealer.addUnsealedBytes(record, recorded.getSerializedSize());
+    BlockGroups.addUnsealedBytes(record, recorded.getSerializedSize());
     record.setLastOutcomeUncommitted(!eventSequences.isEmpty());
   }
 
@@ -183,12 +184,6 @@ public final class History {
         : resolved
             .setCloseMailbox(entry.getCloseMailbox().toBuilder().addAllEvents(events))
             .build();
-  }
-
-  public static List<MailboxEvent> getEvents(HistoryEntry entry) {
-    return entry.hasWait()
-        ? entry.getWait().getEventsList()
-        : entry.getCloseMailbox().getEventsList();
   }
 
   /** Returns how many of the unsealed entries may be sealed. The next task needs the others. */

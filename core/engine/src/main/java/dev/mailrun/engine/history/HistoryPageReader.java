@@ -1,6 +1,7 @@
 package dev.mailrun.engine.history;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.engine.item.RunItems;
@@ -111,7 +112,7 @@ final class HistoryPageReader {
     flushEncodedEntries();
     page.add(element);
     pageBytes += Math.max(contentBytes, element.getSerializedSize());
-    itemCount += 1 + History.getEvents(element).size();
+    itemCount += 1 + BlockGroups.getEvents(element).size();
     return HistoryBlocks.countPositions(element);
   }
 

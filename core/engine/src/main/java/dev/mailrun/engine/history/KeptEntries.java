@@ -1,6 +1,7 @@
 package dev.mailrun.engine.history;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.SealedStateOrBuilder;

@@ -2,11 +2,7 @@ package dev.mailrun.engine.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.wait.TimerEntry;
 import java.nio.ByteBuffer;
 
 /**
@@ -32,14 +28,8 @@ public final class DueIndex {
     return allocateKey(slot, workflow, Long.BYTES).putLong(Math.max(dueTime, 0)).array();
   }
 
-  /** Computes from its run's record the group of a TIMERS entry that has no value. It blocks. */
-  public static int readTimerGroup(KeyValueReader store, String runId) {
-    byte[] record = store.get(Table.RUNS, RunKeys.encodeRunKey(runId));
-    return record == null ? 0 : TimerEntry.computeGroup(RecordCodec.decodeRecord(record));
-  }
-
   /** Returns the group in the {@code value} of a TIMERS entry, or 0 if it has none. */
-  public static int decodeTimerGroup(byte[] value) {
+  public static int decodeGroup(byte[] value) {
     return switch (value.length) {
       case 0 -> 0;
       case 1 -> Byte.toUnsignedInt(value[0]);
@@ -48,7 +38,7 @@ public final class DueIndex {
   }
 
   /** State machine version 2 has only groups of one byte. */
-  static byte[] encodeTimerGroup(int group) {
+  static byte[] encodeGroup(int group) {
     return group <= 0xFF
         ? new byte[] {(byte) group}
         : ByteBuffer.allocate(Integer.BYTES).putInt(group).array();

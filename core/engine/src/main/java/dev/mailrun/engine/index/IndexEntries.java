@@ -3,86 +3,90 @@ package dev.mailrun.engine.index;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
-import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.time.PartitionClock;
-import dev.mailrun.engine.wait.TimerEntry;
 import dev.mailrun.protocol.RunStatus;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The index keys that a run record implies. A checkpoint writes the difference between the stored
  * and the current value, so an entry that comes and goes between checkpoints costs no store write.
  */
-public record IndexEntries(
-    String workflow,
-    RunStatus status,
-    long startedAt,
-    long deadLetterCount,
-    @Nullable ByteString deadLetterValue,
-    int timerGroup,
-    long timerTime,
-    long dispatchTime,
-    long outboxTime,
-    long purgeTime) {
-  public static final List<Table> DUE_INDEXES =
-      List.of(Table.TIMERS, Table.RUNNABLE, Table.PARKED, Table.OUTBOX, Table.RETENTION);
+public final class IndexEntries {
   public static final long ABSENT = Long.MAX_VALUE;
-
-  /** The entries of a run that does not exist. */
-  static final IndexEntries NONE =
-      new IndexEntries(
-          "",
-          RUN_STATUS_UNSPECIFIED,
-          0,
-          0,
-          null,
-          TimerEntry.NO_GROUP,
-          ABSENT,
-          ABSENT,
-          ABSENT,
-          ABSENT);
 
   private static final byte[] EMPTY_VALUE = {};
 
-  public static IndexEntries derive(@Nullable Run run) {
-    if (run == null) {
-      return NONE;
+  private final IndexSchema schema;
+  private final String workflow;
+  private final RunStatus status;
+  private final long startedAt;
+
+  /** The index time and then the group of the entry in each due index of the schema. */
+  private final long[] dueValues;
+
+  /** Has only the tables in which the run has rows. */
+  private final Map<Table, Map<ByteString, ByteString>> rowsByTable;
+
+  /** Derives the entries of {@code run}, or those of a run that does not exist. */
+  public IndexEntries(IndexSchema schema, @Nullable Run run) {
+    this.schema = schema;
+    workflow = run == null ? "" : run.record.getWorkflow();
+    status = run == null || !run.isVisible() ? RUN_STATUS_UNSPECIFIED : run.getStatus();
+    startedAt = run == null ? 0 : run.record.getStartedAt();
+    dueValues = new long[2 * schema.dueIndexes.length];
+    for (int position = 0; position < schema.dueIndexes.length; position++) {
+      RunIndex.ByDueTime index = schema.dueIndexes[position];
+      long dueTime =
+          run == null ? ABSENT : PartitionClock.toIndexTime(run.record, index.deriveDueTime(run));
+      dueValues[2 * position] = dueTime;
+      dueValues[2 * position + 1] =
+          run == null || dueTime == ABSENT ? RunIndex.ByDueTime.NO_GROUP : index.deriveGroup(run);
     }
-    return new IndexEntries(
-        run.record.getWorkflow(),
-        run.isVisible() ? run.getStatus() : RUN_STATUS_UNSPECIFIED,
-        run.record.getStartedAt(),
-        run.record.getDeadLetterCount(),
-        DeadLetterIndex.encodeValue(run),
-        TimerEntry.getGroup(run),
-        PartitionClock.toIndexTime(run.record, TimerEntry.getDueTime(run)),
-        run.hasHandlerWork()
-            ? PartitionClock.toIndexTime(run.record, run.record.getDispatchAt())
-            : ABSENT,
-        Outbox.hasMessage(run)
-            ? PartitionClock.toIndexTime(run.record, run.record.getOutboxSince())
-            : ABSENT,
-        PartitionClock.toIndexTime(run.record, Retention.getPurgeTime(run)));
+    rowsByTable = run == null ? Map.of() : deriveRows(schema, run);
+  }
+
+  private static Map<Table, Map<ByteString, ByteString>> deriveRows(IndexSchema schema, Run run) {
+    Map<Table, Map<ByteString, ByteString>> rowsByTable = null;
+    for (RunIndex.ByKey index : schema.keyIndexes) {
+      Map<ByteString, ByteString> rows = index.deriveRows(run);
+      if (!rows.isEmpty()) {
+        rowsByTable = rowsByTable == null ? new EnumMap<>(Table.class) : rowsByTable;
+        rowsByTable.put(index.getTable(), rows);
+      }
+    }
+    return rowsByTable == null ? Map.of() : rowsByTable;
+  }
+
+  public String getWorkflow() {
+    return workflow;
+  }
+
+  /** Returns the status, which is unspecified if the run does not exist. */
+  public RunStatus getStatus() {
+    return status;
   }
 
   public long getDueTime(Table index) {
-    return switch (index) {
-      case TIMERS -> timerTime;
-      case RUNNABLE -> status == RUN_STATUS_PARKED ? ABSENT : dispatchTime;
-      case PARKED -> status == RUN_STATUS_PARKED ? dispatchTime : ABSENT;
-      case OUTBOX -> outboxTime;
-      case RETENTION -> purgeTime;
-      default -> throw new IllegalArgumentException("Table " + index + " is not a due index");
-    };
+    return dueValues[2 * schema.getDuePosition(index)];
+  }
+
+  public int getGroup(Table index) {
+    return (int) dueValues[2 * schema.getDuePosition(index) + 1];
+  }
+
+  public Map<ByteString, ByteString> getRows(Table index) {
+    return rowsByTable.getOrDefault(index, Map.of());
   }
 
   public boolean isClosed() {
@@ -91,21 +95,42 @@ public record IndexEntries(
         || status == RUN_STATUS_CANCELLED;
   }
 
+  /**
+   * Returns the due indexes whose entry has another time than in {@code previous}, or is renewed.
+   */
+  public Set<Table> listChangedDueIndexes(IndexEntries previous, List<Table> renewedIndexes) {
+    Set<Table> changed = EnumSet.noneOf(Table.class);
+    for (int position = 0; position < schema.dueIndexes.length; position++) {
+      long dueTime = dueValues[2 * position];
+      Table table = schema.getDueTables().get(position);
+      if (dueTime != ABSENT
+          && (dueTime != previous.dueValues[2 * position] || renewedIndexes.contains(table))) {
+        changed.add(table);
+      }
+    }
+    return changed;
+  }
+
+  /** Reads one value of each object that every instance has. */
+  public long touchObjects() {
+    return dueValues[0] + dueValues[dueValues.length - 1];
+  }
+
   /** Adds the writes that turn the keys of {@code stored} into the keys of these entries. */
   public void writeChanges(IndexEntries stored, byte[] runKey, WriteBatch batch) {
     // The run may have been deleted and started again since the last checkpoint.
     boolean replaced = stored.startedAt != startedAt || !stored.workflow.equals(workflow);
-    for (Table index : DUE_INDEXES) {
-      boolean isTimer = index == Table.TIMERS;
+    for (int position = 0; position < schema.dueIndexes.length; position++) {
+      int group = (int) dueValues[2 * position + 1];
       if (replaced
-          || stored.getDueTime(index) != getDueTime(index)
-          || (isTimer && stored.timerGroup != timerGroup)) {
-        byte[] value =
-            isTimer && timerGroup != TimerEntry.NO_GROUP
-                ? DueIndex.encodeTimerGroup(timerGroup)
-                : EMPTY_VALUE;
+          || stored.dueValues[2 * position] != dueValues[2 * position]
+          || stored.dueValues[2 * position + 1] != group) {
         replaceKey(
-            index, stored.encodeDueKey(index, runKey), encodeDueKey(index, runKey), value, batch);
+            schema.getDueTables().get(position),
+            stored.encodeDueKey(position, runKey),
+            encodeDueKey(position, runKey),
+            group == RunIndex.ByDueTime.NO_GROUP ? EMPTY_VALUE : DueIndex.encodeGroup(group),
+            batch);
       }
     }
     if (replaced || stored.status != status) {
@@ -116,19 +141,34 @@ public record IndexEntries(
           EMPTY_VALUE,
           batch);
     }
-    if (deadLetterValue != null && !deadLetterValue.equals(stored.deadLetterValue)) {
-      batch.put(Table.DEAD_LETTERS, runKey, deadLetterValue.toByteArray());
-    } else if (deadLetterValue == null && stored.deadLetterValue != null) {
-      batch.delete(Table.DEAD_LETTERS, runKey);
+    if (!rowsByTable.isEmpty() || !stored.rowsByTable.isEmpty()) {
+      for (RunIndex.ByKey index : schema.keyIndexes) {
+        replaceRows(index.getTable(), stored.getRows(index.getTable()), batch);
+      }
     }
   }
 
-  private byte @Nullable [] encodeDueKey(Table index, byte[] runKey) {
-    long dueTime = getDueTime(index);
-    boolean byWorkflow = index == Table.RUNNABLE || index == Table.PARKED;
+  private void replaceRows(Table table, Map<ByteString, ByteString> storedRows, WriteBatch batch) {
+    Map<ByteString, ByteString> rows = getRows(table);
+    for (ByteString key : storedRows.keySet()) {
+      if (!rows.containsKey(key)) {
+        batch.delete(table, key.toByteArray());
+      }
+    }
+    rows.forEach(
+        (key, value) -> {
+          if (!value.equals(storedRows.get(key))) {
+            batch.put(table, key.toByteArray(), value.toByteArray());
+          }
+        });
+  }
+
+  private byte @Nullable [] encodeDueKey(int position, byte[] runKey) {
+    long dueTime = dueValues[2 * position];
     return dueTime == ABSENT
         ? null
-        : DueIndex.encodeKey(runKey, byWorkflow ? workflow : "", dueTime);
+        : DueIndex.encodeKey(
+            runKey, schema.dueIndexes[position].isKeyedByWorkflow() ? workflow : "", dueTime);
   }
 
   private byte @Nullable [] encodeListingKey(byte[] runKey) {

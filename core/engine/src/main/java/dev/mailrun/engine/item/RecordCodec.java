@@ -3,8 +3,8 @@ package dev.mailrun.engine.item;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.engine.history.BlockGroups;
 import dev.mailrun.engine.store.RecordCompression;
 import java.io.IOException;
 

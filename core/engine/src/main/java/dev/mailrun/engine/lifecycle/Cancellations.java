@@ -4,7 +4,6 @@ import static dev.mailrun.engine.format.Cancellation.CANCELLATION_DELIVERED;
 import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
-import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.parking.Parking;
@@ -12,7 +11,6 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.WaitEntry;
-import dev.mailrun.protocol.WaitResolution;
 
 /** Delivers a cancellation once, and stops a handler that ignores it. */
 public final class Cancellations {
@@ -29,19 +27,6 @@ public final class Cancellations {
           .build();
 
   private Cancellations() {}
-
-  /** Counts a wait that has just opened, if it repeats a cancellation that was delivered. */
-  public static void countRepetition(Run run, WaitResolution resolution, LogContext context) {
-    if (run.record.getCancellation() != CANCELLATION_DELIVERED
-        || !context.rules().stopsIgnoredCancellations()) {
-      return;
-    }
-    if (resolution == WAIT_RESOLUTION_CANCELLED) {
-      run.record.setRepeatedCancellationCount(run.record.getRepeatedCancellationCount() + 1);
-    } else if (resolution == WAIT_RESOLUTION_EVENTS) {
-      run.record.clearRepeatedCancellationCount();
-    }
-  }
 
   /** Parks the run if {@code wait} repeated the cancellation once too often. */
   public static boolean parkIfIgnored(Run run, WaitEntry wait, LogContext context) {

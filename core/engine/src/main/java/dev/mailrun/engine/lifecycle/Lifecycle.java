@@ -19,7 +19,6 @@ import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
@@ -69,9 +68,7 @@ public final class Lifecycle {
             .setConflict(
                 context.rules().detectsStartConflicts()
                     && StartConflicts.isConflicting(run, start));
-    return start.getParentRunId().isEmpty()
-        ? Retention.addRemainingRetention(result.build(), run, context)
-        : result.build();
+    return result.build();
   }
 
   /** Answers the start that created {@code run}. */

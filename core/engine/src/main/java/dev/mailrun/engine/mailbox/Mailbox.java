@@ -6,20 +6,20 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.deadletter.LastReads;
+import dev.mailrun.engine.block.BlockGroups;
+import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.format.StoredEventOrBuilder;
 import dev.mailrun.engine.format.StoredPayload;
-import dev.mailrun.engine.history.BlockGroups;
 import dev.mailrun.engine.item.PayloadStore;
-import dev.mailrun.engine.record.Sealer;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.SendEvent;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -117,7 +117,7 @@ public final class Mailbox {
    */
   public boolean sealPayload(long sequence, StoredEvent event) {
     if (event.getState() != EVENT_STATE_READ
-        || LastReads.containsEvent(record.getLastReadOrBuilder(), sequence, event)) {
+        || isInRead(record.getLastReadOrBuilder(), sequence, event)) {
       return false;
     }
     setEvent(
@@ -228,7 +228,7 @@ public final class Mailbox {
     StoredEvent event = getEvent(sequence);
     boolean isUnused =
         event.getState() == EVENT_STATE_READ
-            ? !LastReads.containsEvent(record.getLastReadOrBuilder(), sequence, event)
+            ? !isInRead(record.getLastReadOrBuilder(), sequence, event)
             : event.hasDecodeFailure() && event.getAcknowledged();
     if (isUnused) {
       purgePayload(sequence, event);
@@ -334,11 +334,17 @@ public final class Mailbox {
 
   private void recordRead(long sequence, long quotaBytes) {
     record.setReadBytes(record.getReadBytes() + quotaBytes);
-    Sealer.addUnsealedBytes(record, quotaBytes);
+    BlockGroups.addUnsealedBytes(record, quotaBytes);
     if (record.getUnreadCount() == 0) {
       record.setReadPrefixLength(events.size());
     } else if (sequence == record.getReadPrefixLength() + 1) {
       record.setReadPrefixLength(sequence);
     }
+  }
+
+  public static boolean isInRead(LastReadOrBuilder read, long sequence, StoredEvent event) {
+    return event.getDrained()
+        ? read.getFirstDrainedSequence() != 0 && sequence >= read.getFirstDrainedSequence()
+        : Collections.binarySearch(read.getSequencesList(), sequence) >= 0;
   }
 }

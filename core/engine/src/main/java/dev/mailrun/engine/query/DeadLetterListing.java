@@ -38,7 +38,8 @@ final class DeadLetterListing {
       byte[] runKey = keys.getKey();
       long nextSequence =
           addDeadLetters(
-              Listings.readRun(store, runKey), Arrays.equals(runKey, startKey) ? startSequence : 0);
+              ListingHandler.readRun(store, runKey),
+              Arrays.equals(runKey, startKey) ? startSequence : 0);
       if (nextSequence != 0) {
         return ByteBuffer.allocate(runKey.length + Long.BYTES)
             .put(runKey)
@@ -54,7 +55,7 @@ final class DeadLetterListing {
     long sequence = Math.max(startSequence, DeadLetters.getFirstSequence(run));
     for (; sequence <= run.mailbox.getEventCount(); sequence++) {
       if (page.getDeadLettersCount() == pageSize
-          || ++operationCount > Listings.MAX_STORE_OPERATIONS) {
+          || ++operationCount > ListingHandler.MAX_STORE_OPERATIONS) {
         return sequence;
       }
       StoredEvent event = run.mailbox.getEvent(sequence);

@@ -5,7 +5,6 @@ import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.time.PartitionClock;
-import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.QueryResult;
@@ -33,11 +32,11 @@ final class OverdueListing {
   byte @Nullable [] fillPage(KeyValueReader.Cursor keys, byte[] startKey) {
     boolean valid = keys.seek(startKey);
     for (int keyCount = 0;
-        valid && keyCount < Listings.MAX_STORE_OPERATIONS && !isPageFull();
+        valid && keyCount < ListingHandler.MAX_STORE_OPERATIONS && !isPageFull();
         keyCount++) {
       DueIndex.Entry entry = DueIndex.decodeKey(keys.getKey());
       if (entry.dueTime() <= filter.getOverdueAt()) {
-        addIfMatching(Listings.readRun(store, RunKeys.encodeRunKey(entry.runId())));
+        addIfMatching(ListingHandler.readRun(store, RunKeys.encodeRunKey(entry.runId())));
         valid = keys.next();
       } else {
         valid = keys.seek(Slots.encodeKeyPrefix(entry.slot() + 1));
@@ -54,7 +53,7 @@ final class OverdueListing {
   private void addIfMatching(Run run) {
     clock.adjustCopy(run.record);
     RunDescription description = RunQueries.describeRun(run, false).build();
-    if (PartitionClock.toIndexTime(run.record, Waits.getDeadline(run)) <= filter.getOverdueAt()
+    if (PartitionClock.toIndexTime(run.record, run.getDeadline()) <= filter.getOverdueAt()
         && description.getOpenWait().getNamesCount() > 0
         && (filter.getStatusValue() == 0 || description.getStatus() == filter.getStatus())
         && (filter.getWorkflow().isEmpty()

@@ -72,7 +72,7 @@ final class RunListing {
   private boolean isPageFull() {
     return page.getRunsCount() == RunQueries.getPageSize(filter.getLimit())
         || pageBytes >= Limits.PAGE_BYTES
-        || seekCount >= Listings.MAX_STORE_OPERATIONS;
+        || seekCount >= ListingHandler.MAX_STORE_OPERATIONS;
   }
 
   /** Adds the first key at or after {@code position} in its slot, for each status of the filter. */
@@ -101,7 +101,7 @@ final class RunListing {
     if (seekKey != null) {
       return seekKey;
     }
-    Run run = Listings.readRun(store, RunKeys.encodeRunKey(entry.runId()));
+    Run run = ListingHandler.readRun(store, RunKeys.encodeRunKey(entry.runId()));
     clock.adjustCopy(run.record);
     RunDescription description = RunQueries.describeRun(run, false).build();
     page.addRuns(description);

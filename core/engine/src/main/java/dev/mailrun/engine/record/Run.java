@@ -5,8 +5,8 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLING;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
 
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.engine.history.BlockGroups;
 import dev.mailrun.engine.history.History;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.PayloadStore;
@@ -16,12 +16,13 @@ import dev.mailrun.engine.mailbox.EventList;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.mailbox.NameQueues;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.WaitEntry;
 
 /** The decoded, mutable state of one run. The classes that implement commands operate on it. */
 public final class Run {
   public final String runId;
   public final RunRecord.Builder record;
-  final InlineLimits limits;
+  public final InlineLimits limits;
   public final PayloadStore payloads;
   public final EventList events;
   public final Mailbox mailbox;
@@ -111,5 +112,11 @@ public final class Run {
         && !history.hasOpenEntry()
         && !record.getAwaitingForwards()
         && !record.hasReadSearch();
+  }
+
+  /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. */
+  public long getDeadline() {
+    WaitEntry wait = record.getOpenWait();
+    return wait.hasDeadline() ? wait.getDeadline() : Long.MAX_VALUE;
   }
 }

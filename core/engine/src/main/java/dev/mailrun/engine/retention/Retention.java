@@ -11,7 +11,7 @@ import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.lifecycle.StartConflicts;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;

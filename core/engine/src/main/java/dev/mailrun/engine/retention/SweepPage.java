@@ -5,7 +5,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.wait.TimerEntry;

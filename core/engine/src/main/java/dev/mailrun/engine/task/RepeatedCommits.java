@@ -2,6 +2,7 @@ package dev.mailrun.engine.task;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 
+import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -45,8 +46,11 @@ public final class RepeatedCommits {
     return result.setTaskContinues(true).build();
   }
 
-  public static boolean matchesTask(Run run, ReclaimTask task) {
-    return run.hasHandlerWork()
+  /** Returns whether the run has handler work, and the history that {@code task} describes. */
+  public static boolean matchesTask(RunHandle handle, ReclaimTask task) {
+    Run run = handle.getRun();
+    return run != null
+        && run.hasHandlerWork()
         && task.getInstanceId() == run.record.getInstanceId()
         && task.getGeneration() == run.record.getGeneration()
         && (task.getPosition() == run.history.getLength() || isLastCommit(run, task.getCommitId()));

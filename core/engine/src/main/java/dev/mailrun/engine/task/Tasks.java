@@ -7,7 +7,6 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.command.CommandVersions;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
@@ -22,7 +21,7 @@ import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.record.Scopes;
-import dev.mailrun.engine.record.Sealer;
+import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandResult;
@@ -30,6 +29,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import java.util.List;
@@ -198,7 +198,7 @@ public final class Tasks {
   private static void updateAttributes(Run run, CommitTask commit) {
     RunRecord.Builder record = run.record;
     KeySchemes.recordCommit(run, commit);
-    if (record.getMinWorkerProtocolVersion() < 2 && CommandVersions.usesVersion2(commit)) {
+    if (record.getMinWorkerProtocolVersion() < 2 && needsProtocol2(commit)) {
       record.setMinWorkerProtocolVersion(2);
     }
     if (commit.hasCodec() && !record.hasCodec()) {
@@ -266,5 +266,22 @@ public final class Tasks {
     Failure cause = Failure.newBuilder().setType("QuotaExceeded").setMessage(message).build();
     Parking.recordFailure(run, cause, true, context);
     return true;
+  }
+
+  private static boolean needsProtocol2(CommitTask commit) {
+    for (int index = 0; index < commit.getEntriesCount(); index++) {
+      if (needsProtocol2(commit.getEntries(index))) {
+        return true;
+      }
+    }
+    return commit.getKeySchemeValue() != 0;
+  }
+
+  private static boolean needsProtocol2(HistoryEntry entry) {
+    return entry.getMarker().getKindValue() > MarkerKind.MARKER_KIND_VERSION_VALUE
+        || entry.getMarker().getRetired()
+        || entry.getMarker().hasScope()
+        || entry.getStartChild().getFollowingCount() > 0
+        || entry.getWait().getShielded();
   }
 }

@@ -8,7 +8,6 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.WaitEntryOrBuilder;
@@ -36,20 +35,6 @@ public final class TimeoutHolds {
 
   public static boolean isOpenWaitHeld(Run run, LogContext context) {
     return isHeld(run, run.record.getOpenWaitOrBuilder(), context);
-  }
-
-  /** Shows the holds of an open run in the description that {@code result} may have. */
-  public static QueryResult addHolds(QueryResult result, Run run, LogContext context) {
-    boolean clusterHeld = context.policy().getTimeoutsHeld();
-    if (!result.hasRun() || run.isClosed() || !(clusterHeld || run.record.getTimeoutsHeld())) {
-      return result;
-    }
-    return result.toBuilder()
-        .setRun(
-            result.getRun().toBuilder()
-                .setTimeoutsHeld(run.record.getTimeoutsHeld())
-                .setClusterTimeoutsHeld(clusterHeld))
-        .build();
   }
 
   public static CommandResult setHold(Run run, SetTimeoutHold command, LogContext context) {

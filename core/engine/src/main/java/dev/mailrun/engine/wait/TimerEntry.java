@@ -2,6 +2,7 @@ package dev.mailrun.engine.wait;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.index.RunIndex;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.WaitEntry;
 
@@ -13,7 +14,6 @@ import dev.mailrun.protocol.WaitEntry;
  * due before the deadline, the leader's ExpireWait only moves it (journal/storage-layout.md).
  */
 public final class TimerEntry {
-  public static final int NO_GROUP = -1;
 
   /** An entry that is due sooner would cost a command while the handler is still running. */
   private static final long MIN_REMAINING_MILLIS = 250;
@@ -22,7 +22,7 @@ public final class TimerEntry {
 
   /** Returns the time of the entry, or {@link Long#MAX_VALUE}. */
   public static long getDueTime(Run run) {
-    return isEarly(run) ? run.record.getEarlyTimerAt() : Waits.getDeadline(run);
+    return isEarly(run) ? run.record.getEarlyTimerAt() : run.getDeadline();
   }
 
   public static boolean isEarly(Run run) {
@@ -53,12 +53,14 @@ public final class TimerEntry {
     }
   }
 
-  /** Returns the group that the entry has as its value, or {@link #NO_GROUP}. */
+  /** Returns the group that the entry has as its value, or {@code NO_GROUP}. */
   public static int getGroup(Run run) {
     if (run.record.getTimerHasWorkflowHash()) {
       return run.record.getWorkflow().hashCode() & 0xFF;
     }
-    return run.record.getTimerGroup() == 0 ? NO_GROUP : run.record.getTimerGroup();
+    return run.record.getTimerGroup() == 0
+        ? RunIndex.ByDueTime.NO_GROUP
+        : run.record.getTimerGroup();
   }
 
   /** Returns whether the run has an entry that state machine version 1 wrote. */
@@ -81,7 +83,7 @@ public final class TimerEntry {
   }
 
   private static boolean isWorthKeeping(Run run, long remainingMillis, long now) {
-    long waitMillis = Waits.getDeadline(run) - now;
+    long waitMillis = run.getDeadline() - now;
     boolean coversWait =
         remainingMillis < waitMillis && remainingMillis >= waitMillis - waitMillis / 4;
     return remainingMillis >= MIN_REMAINING_MILLIS && (run.hasHandlerWork() || coversWait);

@@ -14,7 +14,6 @@ import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.time.PartitionClock;
@@ -48,7 +47,7 @@ public final class Waits {
         sequences.isEmpty()
             ? resolveWithoutEvents(run, wait, context.clock())
             : WAIT_RESOLUTION_EVENTS;
-    Cancellations.countRepetition(run, resolution, context);
+    countRepeatedCancellation(run, resolution, context);
     boolean isHeld =
         resolution == WAIT_RESOLUTION_TIMEOUT
             && wait.hasDeadline()
@@ -59,12 +58,6 @@ public final class Waits {
     }
     recordOutcome(run, wait, resolution, sequences, context.now());
     return true;
-  }
-
-  /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. */
-  public static long getDeadline(Run run) {
-    WaitEntry wait = run.record.getOpenWait();
-    return wait.hasDeadline() ? wait.getDeadline() : Long.MAX_VALUE;
   }
 
   public static boolean isWaitingFor(Run run, String name) {
@@ -182,5 +175,29 @@ public final class Waits {
     }
     wait.setResolution(resolution).clearPossibleLagMs().clearTotalCatchUpMs();
     run.history.append(HistoryEntry.newBuilder().setWait(wait), sequences, now);
+  }
+
+  /** Records the timeout of the open wait if it is due and not held. Returns whether it did. */
+  public static boolean expireOpenWait(Run run, LogContext context) {
+    if (!context.clock().isExpired(run.getDeadline())
+        || TimeoutHolds.isOpenWaitHeld(run, context)) {
+      return false;
+    }
+    resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
+    return true;
+  }
+
+  /** Counts a wait that has just opened, if it repeats a cancellation that was delivered. */
+  private static void countRepeatedCancellation(
+      Run run, WaitResolution resolution, LogContext context) {
+    if (run.record.getCancellation() != CANCELLATION_DELIVERED
+        || !context.rules().stopsIgnoredCancellations()) {
+      return;
+    }
+    if (resolution == WAIT_RESOLUTION_CANCELLED) {
+      run.record.setRepeatedCancellationCount(run.record.getRepeatedCancellationCount() + 1);
+    } else if (resolution == WAIT_RESOLUTION_EVENTS) {
+      run.record.clearRepeatedCancellationCount();
+    }
   }
 }

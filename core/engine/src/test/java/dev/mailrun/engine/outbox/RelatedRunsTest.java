@@ -9,11 +9,11 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
-import dev.mailrun.engine.command.CommandValidator;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
@@ -83,7 +83,8 @@ class RelatedRunsTest extends EngineTestBase {
     Command send =
         Command.newBuilder().setRunId(run.runId()).setSend(createSend("a", referenceId)).build();
 
-    assertThat(CommandValidator.validate(send).getCode()).isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
+    assertThat(CommandHandlers.validateCommand(send).getCode())
+        .isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
     assertThat(run.send("a", "mailrun:order:1").getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
   }
 

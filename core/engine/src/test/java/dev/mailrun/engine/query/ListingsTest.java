@@ -7,6 +7,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.item.InlineLimits;
@@ -87,7 +88,7 @@ public class ListingsTest {
 
   public static QueryResult listPage(TestPartition partition, ListCursor cursor) {
     var query = Query.newBuilder().setListRuns(ListRuns.newBuilder().setLimit(2).setCursor(cursor));
-    return Listings.list(
+    return QueryHandlers.listPage(
         partition.store, SlotRange.ALL, query.build(), partition.engine.getContext());
   }
 
@@ -123,7 +124,7 @@ public class ListingsTest {
     Query query = Query.newBuilder().setListRuns(ListRuns.getDefaultInstance()).build();
 
     assertThat(
-            Listings.list(
+            QueryHandlers.listPage(
                     partition.store, new SlotRange(1, 2), query, partition.engine.getContext())
                 .getCode())
         .isEqualTo(RESULT_CODE_SLOT_MOVED);

@@ -14,12 +14,12 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.command.CommandValidator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.RestoreAction;
@@ -167,7 +167,7 @@ final class RestoreTest {
             record.toBuilder().setValue(ByteString.copyFromUtf8("not a record")),
             record.toBuilder().clearValue(),
             record.toBuilder().setItemKind(99))) {
-      assertThat(CommandValidator.validate(createLoad(row.build()))).isNotNull();
+      assertThat(CommandHandlers.validateCommand(createLoad(row.build()))).isNotNull();
     }
   }
 

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.item.InlineLimits;
-import dev.mailrun.engine.query.Listings;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
@@ -98,7 +98,8 @@ class TimeAdjustmentTest extends EngineTestBase {
     partition.writeCheckpoint();
     Query query = Query.newBuilder().setListRuns(ListRuns.getDefaultInstance()).build();
     QueryResult page =
-        Listings.list(partition.store, SlotRange.ALL, query, partition.engine.getContext());
+        QueryHandlers.listPage(
+            partition.store, SlotRange.ALL, query, partition.engine.getContext());
 
     assertThat(List.of(run.describe(), page.getRuns(0)))
         .map(description -> description.getOpenWait().getDeadline())

@@ -6,7 +6,8 @@ import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.migration.record.RunOrigin;
-import org.jspecify.annotations.Nullable;
+import dev.mailrun.protocol.PurgeRun;
+import java.util.Map;
 
 /** The rules of the commands of state machine versions 1 to 3. */
 record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
@@ -160,6 +161,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
     return version >= 3;
   }
 
+  @Override
+  public boolean isSweepCurrent(PurgeRun purge) {
+    return true;
+  }
+
   /** Version 1 has no groups, and version 2 groups by a hash of the workflow. */
   @Override
   public boolean overrideTimerGroup(RunRecord.Builder record) {
@@ -191,8 +197,8 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
-  public void onRunChanged(Run run, @Nullable ByteString previousDeadLetterValue) {
-    if ((version >= 3 && ByteString.EMPTY.equals(previousDeadLetterValue))
+  public void onRunChanged(Run run, Map<ByteString, ByteString> previousDeadLetterRows) {
+    if ((version >= 3 && previousDeadLetterRows.containsValue(ByteString.EMPTY))
         || origin.hasLettersFromBeforeVersion2(run.record)) {
       run.record.setHasVersion1DeadLetters(true);
     }

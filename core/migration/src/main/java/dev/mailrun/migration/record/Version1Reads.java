@@ -2,6 +2,7 @@ package dev.mailrun.migration.record;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.deadletter.DeadLetters;
@@ -10,7 +11,6 @@ import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.ReadSearch;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.engine.history.History;
 import dev.mailrun.engine.lifecycle.Lifecycle;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
@@ -106,7 +106,7 @@ final class Version1Reads {
         }
         search.setEndPosition(search.getEndPosition() - 1);
         itemCount +=
-            1 + History.getEvents(entry).size() + entry.getSerializedSize() / BYTES_PER_ITEM;
+            1 + BlockGroups.getEvents(entry).size() + entry.getSerializedSize() / BYTES_PER_ITEM;
       }
     }
   }
@@ -137,7 +137,7 @@ final class Version1Reads {
   }
 
   private static void countRetainedEvents(Run run, HistoryEntry page) {
-    for (MailboxEvent listed : History.getEvents(page)) {
+    for (MailboxEvent listed : BlockGroups.getEvents(page)) {
       StoredEvent event = run.mailbox.getEvent(listed.getSequence());
       if (event.getState() == EVENT_STATE_READ) {
         LastReads.addToRetainedCount(run, event, 1);
@@ -151,7 +151,7 @@ final class Version1Reads {
 
   private static void addToLastRead(Run run, HistoryEntry entry, boolean isDrainIncomplete) {
     List<Long> sequences =
-        History.getEvents(entry).stream()
+        BlockGroups.getEvents(entry).stream()
             .filter(event -> !Mailbox.isChildOutcomeName(event.getName()))
             .map(MailboxEvent::getSequence)
             .filter(sequence -> isUntracked(run.mailbox.getEvent(sequence)))

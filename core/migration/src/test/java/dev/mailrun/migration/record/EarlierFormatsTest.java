@@ -76,7 +76,7 @@ class EarlierFormatsTest {
     partition.apply(
         Command.newBuilder()
             .setRunId("run")
-            .setPurge(PurgeRun.newBuilder().setSweptEndSlot(150))
+            .setPurge(PurgeRun.newBuilder().setSweptEndSlot(150).setScannedForUpgrades(true))
             .build());
 
     assertThat(findUnconvertedRunIds()).isEmpty();

@@ -3,8 +3,9 @@ package dev.mailrun.server.dispatch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.engine.task.RepeatedCommits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.FailTask;
@@ -160,7 +161,7 @@ final class AssignmentTable {
     boolean canReclaim =
         (previous == null ? wasAssignedEarlier : hasReconnected)
             && leadership.findRefusal() == null
-            && run.matchesTask(request)
+            && RepeatedCommits.matchesTask(run, request)
             && worker.canReclaimTask(run.getWorkflow());
     return canReclaim ? null : NodeResults.TASK_LOST;
   }
@@ -175,7 +176,7 @@ final class AssignmentTable {
       callback.accept(isEarlierTask ? NodeResults.NOT_LEADER : NodeResults.TASK_LOST);
       return;
     }
-    CommandResult refusal = CommandValidator.validate(command);
+    CommandResult refusal = CommandHandlers.validateCommand(command);
     if (assignment.getState() != State.EXECUTING
         || !assignment.run.getRunId().equals(command.getRunId())) {
       revoke(assignment);

@@ -1,7 +1,7 @@
 package dev.mailrun.server.dispatch;
 
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.command.CommandValidator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
@@ -51,7 +51,7 @@ final class FailureCommands {
     }
     Command commit = Command.newBuilder().setRunId(run.getRunId()).setCommit(steps).build();
     List<Command> commands = new ArrayList<>(2);
-    if (keptCount > 0 && CommandValidator.validate(commit) == null) {
+    if (keptCount > 0 && CommandHandlers.validateCommand(commit) == null) {
       commands.add(commit);
       failure.setPosition(failure.getPosition() + keptCount);
     } else {

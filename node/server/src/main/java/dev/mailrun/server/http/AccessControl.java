@@ -1,7 +1,7 @@
 package dev.mailrun.server.http;
 
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.rpc.Authorizer;
-import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.NetUtil;
@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 
 /**
- * Decides who may call a route. With tokens, a request needs one that has the route's right.
+ * Decides who may call a route. With tokens, a request needs one that has the route's permission.
  * Without tokens, reaching the port is the only protection, and any web page could reach it through
  * its visitor's browser; so requests from other origins are refused, and on loopback also requests
  * for unknown host names, which is how DNS rebinding appears.
@@ -18,55 +18,55 @@ final class AccessControl {
   private static final String BEARER_PREFIX = "Bearer ";
 
   private final Authorizer authorizer;
-  private final Set<Right> anonymousRights;
+  private final Set<Permission> anonymousPermissions;
   private final boolean loopback;
   private final Set<String> allowedHosts;
 
   AccessControl(Authorizer authorizer, boolean loopback, Set<String> allowedHosts) {
     this.authorizer = authorizer;
-    this.anonymousRights = authorizer.getRights("");
+    this.anonymousPermissions = authorizer.getPermissions("");
     this.loopback = loopback;
     this.allowedHosts = allowedHosts;
   }
 
   void checkAccess(Exchange exchange) {
-    Right right = exchange.getRoute().right();
-    if (right == null) {
+    Permission permission = exchange.getRoute().permission();
+    if (permission == null) {
       return;
     }
-    if (anonymousRights.contains(right)) {
+    if (anonymousPermissions.contains(permission)) {
       checkOrigin(exchange);
       return;
     }
-    Set<Right> rights = getRights(exchange);
-    if (rights.isEmpty()) {
+    Set<Permission> permissions = getPermissions(exchange);
+    if (permissions.isEmpty()) {
       throw new Problem(
           HttpResponseStatus.UNAUTHORIZED,
           "unauthenticated",
           "The request needs the header 'Authorization: Bearer TOKEN' with a valid token");
     }
-    if (!rights.contains(right)) {
+    if (!permissions.contains(permission)) {
       throw createDenial(
-          "The token lacks the right '" + right.name().toLowerCase(Locale.ROOT) + "'");
+          "The token lacks the right '" + permission.name().toLowerCase(Locale.ROOT) + "'");
     }
   }
 
-  private Set<Right> getRights(Exchange exchange) {
+  private Set<Permission> getPermissions(Exchange exchange) {
     String urlToken = exchange.getQueryParameter("token");
     if (urlToken != null) {
-      Set<Right> rights = authorizer.getRights(urlToken);
-      if (!Set.of(Right.SEND).containsAll(rights)) {
+      Set<Permission> permissions = authorizer.getPermissions(urlToken);
+      if (!Set.of(Permission.SEND).containsAll(permissions)) {
         throw createDenial(
             "A token in the URL must have no right but 'send', because proxies log URLs");
       }
-      return rights;
+      return permissions;
     }
     String header = exchange.getRawHeader(HttpHeaderNames.AUTHORIZATION);
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       return Set.of();
     }
-    return authorizer.getRights(header.substring(BEARER_PREFIX.length()).strip());
+    return authorizer.getPermissions(header.substring(BEARER_PREFIX.length()).strip());
   }
 
   private void checkOrigin(Exchange exchange) {

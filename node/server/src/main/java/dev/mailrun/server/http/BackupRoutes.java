@@ -6,8 +6,8 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.partition.BackupSession;
-import dev.mailrun.server.rpc.Right;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,11 +26,11 @@ final class BackupRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(PUT, PATH, Right.ADMIN, this::openSession),
-        Route.of(POST, PATH + "/snapshot", Right.ADMIN, this::takeSnapshot),
-        Route.of(POST, PATH + "/confirm", Right.ADMIN, this::confirmSnapshot),
-        Route.of(POST, PATH + "/chunks/{index}", Right.ADMIN, this::readChunk),
-        Route.of(DELETE, PATH, Right.ADMIN, this::closeSession));
+        Route.of(PUT, PATH, Permission.ADMIN, this::openSession),
+        Route.of(POST, PATH + "/snapshot", Permission.ADMIN, this::takeSnapshot),
+        Route.of(POST, PATH + "/confirm", Permission.ADMIN, this::confirmSnapshot),
+        Route.of(POST, PATH + "/chunks/{index}", Permission.ADMIN, this::readChunk),
+        Route.of(DELETE, PATH, Permission.ADMIN, this::closeSession));
   }
 
   private void openSession(Exchange exchange) {

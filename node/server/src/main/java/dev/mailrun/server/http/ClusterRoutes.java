@@ -17,9 +17,9 @@ import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.cluster.wire.SetIntentRequest;
 import dev.mailrun.cluster.wire.StatusRequest;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.NodeIntent;
-import dev.mailrun.server.rpc.Right;
 import java.util.List;
 
 /** The routes that show the cluster and change its membership. */
@@ -32,15 +32,19 @@ final class ClusterRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(GET, "/v1/cluster", Right.READ, this::showStatus),
-        Route.of(POST, "/v1/cluster/init", Right.ADMIN, this::initializeCluster),
-        Route.of(POST, "/v1/cluster/settings", Right.ADMIN, this::changeSettings),
+        Route.of(GET, "/v1/cluster", Permission.READ, this::showStatus),
+        Route.of(POST, "/v1/cluster/init", Permission.ADMIN, this::initializeCluster),
+        Route.of(POST, "/v1/cluster/settings", Permission.ADMIN, this::changeSettings),
         createHoldRoute("hold", true),
         createHoldRoute("release", false),
         createIntentRoute("drain", NodeIntent.NODE_INTENT_DRAIN),
         createIntentRoute("remove", NodeIntent.NODE_INTENT_REMOVE),
         createIntentRoute("activate", NodeIntent.NODE_INTENT_SERVE),
-        Route.of(POST, "/v1/cluster/partitions/{id}/recover", Right.ADMIN, this::recoverPartition)
+        Route.of(
+                POST,
+                "/v1/cluster/partitions/{id}/recover",
+                Permission.ADMIN,
+                this::recoverPartition)
             .withQueryParameters("acceptDataLoss", "lost"));
   }
 
@@ -80,7 +84,7 @@ final class ClusterRoutes {
     return Route.of(
         POST,
         "/v1/cluster/timeouts/" + action,
-        Right.ADMIN,
+        Permission.ADMIN,
         exchange -> execute(exchange, AdminRequest.newBuilder().setChangeSettings(change)));
   }
 
@@ -88,7 +92,7 @@ final class ClusterRoutes {
     return Route.of(
         POST,
         "/v1/cluster/nodes/{node}/" + action,
-        Right.ADMIN,
+        Permission.ADMIN,
         exchange -> {
           String node = exchange.getPathParameter("{node}");
           var setIntent = SetIntentRequest.newBuilder().setNode(node).setIntent(intent);

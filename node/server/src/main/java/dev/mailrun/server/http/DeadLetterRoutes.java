@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetter;
@@ -11,7 +12,6 @@ import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResendDeadLetter;
-import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
@@ -29,9 +29,9 @@ final class DeadLetterRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(GET, "/v1/dead-letters", Right.READ, this::listDeadLetters).withPaging(),
-        Route.of(POST, PATH + "/acknowledge", Right.ADMIN, this::acknowledgeDeadLetter),
-        Route.of(POST, PATH + "/resend", Right.ADMIN, this::resendDeadLetter));
+        Route.of(GET, "/v1/dead-letters", Permission.READ, this::listDeadLetters).withPaging(),
+        Route.of(POST, PATH + "/acknowledge", Permission.ADMIN, this::acknowledgeDeadLetter),
+        Route.of(POST, PATH + "/resend", Permission.ADMIN, this::resendDeadLetter));
   }
 
   private void listDeadLetters(Exchange exchange) {

@@ -223,7 +223,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     server.admitRequest(this, head.uri());
     exchange = server.getRouter().openExchange(head, this::sendResponse);
-    hasToken = exchange.getRoute().right() != null;
+    hasToken = exchange.getRoute().permission() != null;
     if (exchange.isLongPoll()) {
       server.admitLongPoll();
       longPollAdmitted = true;

@@ -4,7 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mailrun.server.rpc.Right;
+import dev.mailrun.engine.command.Permission;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -26,7 +26,7 @@ final class MonitoringRoutes {
     return List.of(
         Route.of(GET, "/health/ready", null, this::showReadiness),
         Route.of(GET, "/health/live", null, exchange -> sendStatus(exchange, "live")),
-        Route.of(GET, "/metrics", Right.READ, this::showMetrics));
+        Route.of(GET, "/metrics", Permission.READ, this::showMetrics));
   }
 
   private void showReadiness(Exchange exchange) {

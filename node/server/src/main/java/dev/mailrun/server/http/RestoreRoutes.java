@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.Command;
@@ -12,7 +13,6 @@ import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.server.rpc.Right;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -28,9 +28,9 @@ final class RestoreRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(POST, PATH + "/chunks", Right.ADMIN, this::loadChunk)
+        Route.of(POST, PATH + "/chunks", Permission.ADMIN, this::loadChunk)
             .withMaxBodyBytes(RunRowReader.MAX_CHUNK_BYTES),
-        Route.of(POST, PATH + "/slots/{slot}/{action}", Right.ADMIN, this::changePartition)
+        Route.of(POST, PATH + "/slots/{slot}/{action}", Permission.ADMIN, this::changePartition)
             .withQueryParameters("backupTime", "stateMachineVersion"));
   }
 

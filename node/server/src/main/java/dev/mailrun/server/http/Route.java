@@ -1,6 +1,6 @@
 package dev.mailrun.server.http;
 
-import dev.mailrun.server.rpc.Right;
+import dev.mailrun.engine.command.Permission;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Set;
@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * One entry of the route table.
  *
  * @param segments the path pattern, in which a segment in braces matches any text
- * @param right the right that the caller's token must have, or null for a public route
+ * @param permission the permission that the caller's token must have, or null for a public route
  * @param admission throws a {@link Problem} to refuse an exchange before its body is read
  * @param handler answers the exchange now or later, or throws a {@link Problem}
  */
 public record Route(
     HttpMethod method,
     List<String> segments,
-    @Nullable Right right,
+    @Nullable Permission permission,
     int maxBodyBytes,
     List<String> queryParameters,
     Consumer<Exchange> admission,
@@ -27,22 +27,26 @@ public record Route(
   private static final int DEFAULT_MAX_BODY_BYTES = 64 << 10;
 
   public static Route of(
-      HttpMethod method, String pattern, @Nullable Right right, Consumer<Exchange> handler) {
+      HttpMethod method,
+      String pattern,
+      @Nullable Permission permission,
+      Consumer<Exchange> handler) {
     List<String> segments = List.of(pattern.substring(1).split("/", -1));
-    return new Route(method, segments, right, DEFAULT_MAX_BODY_BYTES, List.of(), _ -> {}, handler);
+    return new Route(
+        method, segments, permission, DEFAULT_MAX_BODY_BYTES, List.of(), _ -> {}, handler);
   }
 
   public Route withMaxBodyBytes(int byteCount) {
-    return new Route(method, segments, right, byteCount, queryParameters, admission, handler);
+    return new Route(method, segments, permission, byteCount, queryParameters, admission, handler);
   }
 
   public Route withQueryParameters(String... names) {
     List<String> allNames = Stream.concat(queryParameters.stream(), Stream.of(names)).toList();
-    return new Route(method, segments, right, maxBodyBytes, allNames, admission, handler);
+    return new Route(method, segments, permission, maxBodyBytes, allNames, admission, handler);
   }
 
   Route withAdmission(Consumer<Exchange> check) {
-    return new Route(method, segments, right, maxBodyBytes, queryParameters, check, handler);
+    return new Route(method, segments, permission, maxBodyBytes, queryParameters, check, handler);
   }
 
   /** Adds the query parameters of a list. */
@@ -56,7 +60,7 @@ public record Route(
    */
   void checkQueryParameters(Set<String> names) {
     for (String name : names) {
-      if (right != null && !name.equals("token") && !queryParameters.contains(name)) {
+      if (permission != null && !name.equals("token") && !queryParameters.contains(name)) {
         throw Problem.invalidArgument(
             "Unknown query parameter \""
                 + name

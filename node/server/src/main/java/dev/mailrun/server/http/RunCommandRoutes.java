@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -14,7 +15,6 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
-import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -32,11 +32,11 @@ final class RunCommandRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(PUT, "/v1/runs/{runId}", Right.SEND, this::startRun)
+        Route.of(PUT, "/v1/runs/{runId}", Permission.SEND, this::startRun)
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES + START_ENVELOPE_BYTES),
-        Route.of(POST, "/v1/runs/{runId}/cancel", Right.ADMIN, this::cancelRun),
-        Route.of(POST, "/v1/runs/{runId}/terminate", Right.ADMIN, this::terminateRun),
-        Route.of(POST, "/v1/runs/{runId}/resume", Right.ADMIN, this::resumeRun));
+        Route.of(POST, "/v1/runs/{runId}/cancel", Permission.ADMIN, this::cancelRun),
+        Route.of(POST, "/v1/runs/{runId}/terminate", Permission.ADMIN, this::terminateRun),
+        Route.of(POST, "/v1/runs/{runId}/resume", Permission.ADMIN, this::resumeRun));
   }
 
   private void startRun(Exchange exchange) {

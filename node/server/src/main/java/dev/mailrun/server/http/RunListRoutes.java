@@ -1,9 +1,9 @@
 package dev.mailrun.server.http;
 
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.RunStatus;
-import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
@@ -21,7 +21,7 @@ final class RunListRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(HttpMethod.GET, "/v1/runs", Right.READ, this::listRuns)
+        Route.of(HttpMethod.GET, "/v1/runs", Permission.READ, this::listRuns)
             .withPaging()
             .withQueryParameters("status", "workflow", "startedAfter", "startedBefore", "overdue"));
   }

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.GetEvent;
 import dev.mailrun.protocol.ListEvents;
@@ -14,7 +15,6 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.RunDescription;
-import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
@@ -31,11 +31,12 @@ final class RunQueryRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(GET, "/v1/runs/{runId}", Right.READ, this::describeRun)
+        Route.of(GET, "/v1/runs/{runId}", Permission.READ, this::describeRun)
             .withQueryParameters("waitMs"),
-        Route.of(GET, "/v1/runs/{runId}/events", Right.READ, this::listEvents).withPaging(),
-        Route.of(GET, "/v1/runs/{runId}/events/{sequence}/payload", Right.READ, this::readPayload),
-        Route.of(GET, "/v1/runs/{runId}/history", Right.READ, this::readHistory)
+        Route.of(GET, "/v1/runs/{runId}/events", Permission.READ, this::listEvents).withPaging(),
+        Route.of(
+            GET, "/v1/runs/{runId}/events/{sequence}/payload", Permission.READ, this::readPayload),
+        Route.of(GET, "/v1/runs/{runId}/history", Permission.READ, this::readHistory)
             .withPaging()
             .withQueryParameters("export", "payloads"));
   }

@@ -1,13 +1,13 @@
 package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonPointer;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
-import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -29,7 +29,11 @@ final class SendRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(HttpMethod.POST, "/v1/runs/{runId}/events/{name}", Right.SEND, this::handleSend)
+        Route.of(
+                HttpMethod.POST,
+                "/v1/runs/{runId}/events/{name}",
+                Permission.SEND,
+                this::handleSend)
             .withQueryParameters(
                 "referenceId", "referenceHeader", "referencePointer", "startWorkflow")
             .withAdmission(this::admitSend)

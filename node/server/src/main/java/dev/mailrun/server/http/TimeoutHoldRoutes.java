@@ -1,7 +1,7 @@
 package dev.mailrun.server.http;
 
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Command;
-import dev.mailrun.server.rpc.Right;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -21,9 +21,13 @@ final class TimeoutHoldRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(HttpMethod.POST, PATH + "hold", Right.ADMIN, exchange -> setHold(exchange, true)),
         Route.of(
-            HttpMethod.POST, PATH + "release", Right.ADMIN, exchange -> setHold(exchange, false)));
+            HttpMethod.POST, PATH + "hold", Permission.ADMIN, exchange -> setHold(exchange, true)),
+        Route.of(
+            HttpMethod.POST,
+            PATH + "release",
+            Permission.ADMIN,
+            exchange -> setHold(exchange, false)));
   }
 
   private void setHold(Exchange exchange, boolean held) {

@@ -3,6 +3,7 @@ package dev.mailrun.server.partition;
 import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.wait.TimerIndex;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
@@ -120,7 +121,7 @@ record DueIndexScan(
    */
   private int readTimerGroup(KeyValueReader store, String runId, byte[] value) {
     return value.length == 0 && minDueTime > 0
-        ? DueIndex.readTimerGroup(store, runId)
-        : DueIndex.decodeTimerGroup(value);
+        ? TimerIndex.readGroup(store, runId)
+        : DueIndex.decodeGroup(value);
   }
 }

@@ -37,6 +37,9 @@ final class FormatSweep implements Leadership.Service {
   private int scannedEndSlot;
   private long nextPageTime;
 
+  /** The state machine version at which the scan began. A later one converts more records. */
+  private int scanVersion;
+
   FormatSweep(Leadership leadership) {
     this.leadership = leadership;
     this.slots = leadership.getReplica().getSlots();
@@ -47,8 +50,7 @@ final class FormatSweep implements Leadership.Service {
 
   @Override
   public void poll() {
-    if (leadership.getEngine().countUnsweptSlots() > 0
-        && leadership.getEngine().getPolicy().getStateMachineVersion() >= 3) {
+    if (leadership.getEngine().countUnsweptSlots() > 0 && getVersion() >= 3) {
       leadership.getScheduler().offerFlow(flow);
     }
   }
@@ -59,10 +61,12 @@ final class FormatSweep implements Leadership.Service {
       submitCommand(queuedCommands.removeFirst());
     } else if (inFlightCount > 0) {
       return false;
-    } else if (routingRunId.isEmpty()) {
+    } else if (scanVersion != getVersion()) {
+      scanVersion = getVersion();
+      scannedEndSlot = sweptEndSlot;
       routingRunId = Slots.findRunId(slots.firstSlot());
       nextKey = Slots.encodeKeyPrefix(sweptEndSlot);
-      // A scan sees the last changes of version 1 only once they are stored.
+      // A scan sees the last changes of the previous version only once they are stored.
       inFlightCount++;
       leadership.getReader().afterCheckpoint(this::endItem);
     } else if (scannedEndSlot > sweptEndSlot) {
@@ -112,10 +116,18 @@ final class FormatSweep implements Leadership.Service {
     leadership.getContext().turns().requestTurn();
   }
 
-  private static Command createPurge(String runId, int sweptEndSlot) {
+  private int getVersion() {
+    return leadership.getEngine().getPolicy().getStateMachineVersion();
+  }
+
+  private Command createPurge(String runId, int sweptEndSlot) {
     return Command.newBuilder()
         .setRunId(runId)
-        .setPurge(PurgeRun.newBuilder().setSweptEndSlot(sweptEndSlot).setConvertsOnly(true))
+        .setPurge(
+            PurgeRun.newBuilder()
+                .setSweptEndSlot(sweptEndSlot)
+                .setConvertsOnly(true)
+                .setScannedForUpgrades(scanVersion >= 4))
         .build();
   }
 }

@@ -2,7 +2,7 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.mailrun.engine.index.DeadLetterIndex;
+import dev.mailrun.engine.deadletter.DeadLetterIndex;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;

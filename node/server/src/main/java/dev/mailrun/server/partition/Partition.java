@@ -6,7 +6,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
-import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.protocol.Command;
@@ -176,7 +176,7 @@ public final class Partition implements StateMachine.Reloadable {
           prefetch == null
               ? engine.apply(run, command)
               : prefetch.callWithItems(() -> engine.apply(run, command));
-      boolean isDelivery = CommandValidator.isOutboxCommand(command);
+      boolean isDelivery = OutboxCommands.isOutboxCommand(command);
       if (isDelivery) {
         dependencies.recordDelivery(command);
       } else if (command.hasCompleteDelivery()) {

@@ -3,9 +3,9 @@ package dev.mailrun.server.partition;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
-import dev.mailrun.engine.command.CommandVersions;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
@@ -95,10 +95,8 @@ final class Proposer {
     this.batchTimer = batchTimer;
   }
 
-  void enqueue(Command submitted, Consumer<CommandResult> callback) {
-    int version = getNextPolicy().getStateMachineVersion();
-    Command command = CommandVersions.removeUnsupportedDetails(submitted, version);
-    if (!CommandVersions.isSupported(command, version)) {
+  void enqueue(Command command, Consumer<CommandResult> callback) {
+    if (!CommandHandlers.isSupported(command, getNextPolicy().getStateMachineVersion())) {
       callback.accept(UPGRADE_IN_PROGRESS);
       return;
     }

@@ -2,12 +2,14 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
-import dev.mailrun.engine.query.Listings;
+import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
@@ -74,7 +76,7 @@ public final class QueryExecution {
       callback.accept(readForkPosition());
     } else if (refusal != null) {
       callback.accept(Results.toQueryResult(refusal));
-    } else if (query.hasListRuns() || query.hasListDeadLetters()) {
+    } else if (Queries.isListing(query)) {
       leadership.getReader().afterCheckpoint(() -> continueWith(this::readListing));
     } else {
       readRun();
@@ -112,13 +114,13 @@ public final class QueryExecution {
   private void readListing() {
     SlotRange slots = leadership.getReplica().getSlots();
     LogContext logContext = leadership.getEngine().getContext();
-    Query listing = Listings.addTime(query, leadership.getTime());
+    Query listing = ListRunsHandler.addTime(query, leadership.getTime());
     leadership
         .getContext()
         .scanStore(
             ReadBudget.Purpose.QUERY,
             MAX_LISTING_BYTES,
-            store -> Listings.list(store, slots, listing, logContext),
+            store -> QueryHandlers.listPage(store, slots, listing, logContext),
             // A former leader's slots may have been cleared during the scan.
             result -> continueWith(() -> callback.accept(result)));
   }

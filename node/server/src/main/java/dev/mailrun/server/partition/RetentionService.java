@@ -32,7 +32,7 @@ final class RetentionService extends DueIndexService {
   void handle(RunHandle run, Job job) {
     int extraTokenCount =
         leadership.getEngine().estimateSealingReadCount(run)
-            + run.estimatePurgedItemCount() / ITEMS_PER_TOKEN;
+            + leadership.getEngine().estimatePurgedItemCount(run) / ITEMS_PER_TOKEN;
     if (extraTokenCount > 0) {
       // Many jobs start before their runs are loaded, which reveals their cost.
       int group = run.hasReadSearch() ? READ_SEARCH_GROUP : LONG_RUN_GROUP;

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.wait.TimerIndex;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.Results;
@@ -56,7 +57,7 @@ final class TimerService extends DueIndexService {
 
   @Override
   int getGroup(RunHandle run) {
-    return run.getTimerGroup();
+    return TimerIndex.getGroup(run);
   }
 
   @Override

@@ -1,13 +1,14 @@
 package dev.mailrun.server.rpc;
 
+import dev.mailrun.engine.command.Permission;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** Maps access tokens to rights. */
+/** Maps access tokens to permissions. */
 public interface Authorizer {
-  /** Grants every right to every client, for a node without credentials. */
-  Authorizer OPEN = _ -> EnumSet.allOf(Right.class);
+  /** Grants every permission to every client, for a node without credentials. */
+  Authorizer OPEN = _ -> EnumSet.allOf(Permission.class);
 
-  /** Returns no rights for an unknown or empty token. */
-  Set<Right> getRights(String token);
+  /** Returns no permissions for an unknown or empty token. */
+  Set<Permission> getPermissions(String token);
 }

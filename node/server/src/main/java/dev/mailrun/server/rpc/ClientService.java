@@ -180,7 +180,7 @@ public final class ClientService {
     if (session.getWorker() != null) {
       return WORKER_TIMEOUT_NANOS;
     }
-    return session.getRights().isEmpty() ? HELLO_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+    return session.getPermissions().isEmpty() ? HELLO_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
   }
 
   boolean add(ClientSession session) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
@@ -51,7 +52,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private long workerInstanceId;
   private @Nullable RequestRelay relay;
   private ClientHello clientHello = ClientHello.getDefaultInstance();
-  private Set<Right> rights = Set.of();
+  private Set<Permission> permissions = Set.of();
   private @Nullable FrameOutput output;
   private long lastFrameNanos;
 
@@ -76,8 +77,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
   }
 
-  Set<Right> getRights() {
-    return rights;
+  Set<Permission> getPermissions() {
+    return permissions;
   }
 
   boolean hasDivergedFrom(ClusterMap map) {
@@ -129,7 +130,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     lastFrameNanos = service.getNanoTime();
     lastProgressNanos = lastFrameNanos;
     endHandshake();
-    if (!closed && rights.isEmpty()) {
+    if (!closed && permissions.isEmpty()) {
       clientHello = ClientFrames.parseHello(bytes);
       authenticate(clientHello);
     }
@@ -158,7 +159,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   public void onPartialFrame(Connection connection) {
     long nowNanos = service.getNanoTime();
-    if (!rights.isEmpty()
+    if (!permissions.isEmpty()
         && dialBack == null
         && nowNanos - lastProgressNanos >= PROGRESS_REPORT_NANOS) {
       lastProgressNanos = nowNanos;
@@ -245,9 +246,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   private void authenticate(ClientHello hello) throws InvalidProtocolBufferException {
-    rights = service.getAuthorizer().getRights(hello.getAccessToken());
+    permissions = service.getAuthorizer().getPermissions(hello.getAccessToken());
     ClusterMap map = service.getMap();
-    if (rights.isEmpty()) {
+    if (permissions.isEmpty()) {
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAUTHENTICATED, "The access token is missing or unknown"));
@@ -260,8 +261,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAVAILABLE, "The node belongs to another cluster"));
-    } else if (!hello.getNodeHello().isEmpty() && !rights.contains(Right.NODE)) {
-      reject(RequestHandler.createDenial(Right.NODE));
+    } else if (!hello.getNodeHello().isEmpty() && !permissions.contains(Permission.NODE)) {
+      reject(RequestHandler.createDenial(Permission.NODE));
     } else if (!hello.getNodeHello().isEmpty()) {
       dialBack =
           service
@@ -282,8 +283,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   private void attachWorker(WorkerHello hello) {
-    if (!rights.contains(Right.WORKER)) {
-      reject(RequestHandler.createDenial(Right.WORKER));
+    if (!permissions.contains(Permission.WORKER)) {
+      reject(RequestHandler.createDenial(Permission.WORKER));
       return;
     }
     if (isWithinNameLimit(hello.getWorkerIdBytes())
@@ -398,7 +399,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   void sendProbe(NodeProbe probe) {
-    if (!rights.isEmpty() && dialBack == null && isWritable()) {
+    if (!permissions.isEmpty() && dialBack == null && isWritable()) {
       getOutput().header.addProbes(probe);
     }
   }

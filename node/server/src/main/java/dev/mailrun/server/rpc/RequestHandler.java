@@ -1,9 +1,14 @@
 package dev.mailrun.server.rpc;
 
-import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.engine.CommandHandlers;
+import dev.mailrun.engine.QueryHandlers;
+import dev.mailrun.engine.command.CommandHandler;
+import dev.mailrun.engine.command.OutboxCommands;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
@@ -89,22 +94,17 @@ public final class RequestHandler {
   }
 
   private @Nullable CommandResult executeRequest(ClientSession session, Request request) {
-    return switch (request.getCommand().getKindCase()) {
-      case KIND_NOT_SET ->
-          request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
-      case EXPIRE, PURGE, COMPLETE_DELIVERY -> MALFORMED;
-      case COMMIT, FAIL_TASK -> handleTaskCommand(session, request);
-      case START,
-          SEND,
-          CANCEL,
-          TERMINATE,
-          RESUME,
-          SET_TIMEOUT_HOLD,
-          ACKNOWLEDGE_DEAD_LETTER,
-          RESEND_DEAD_LETTER,
-          RESTORE ->
-          handleCommand(session, request);
-    };
+    Command command = request.getCommand();
+    if (command.getKindCase() == Command.KindCase.KIND_NOT_SET) {
+      return request.hasQuery() ? handleQuery(session, request) : handleReclaim(session, request);
+    }
+    CommandHandler handler = CommandHandlers.getHandler(command);
+    if (handler.isProposedByLeader()) {
+      return MALFORMED;
+    }
+    return handler.getPermission(command) == Permission.WORKER
+        ? handleTaskCommand(session, request)
+        : handleCommand(session, request);
   }
 
   /** Returns whether {@code request} is permitted, and names its leader as unreachable. */
@@ -175,12 +175,10 @@ public final class RequestHandler {
     Command.KindCase kind = command.getKindCase();
     int sizeBytes = command.getSerializedSize();
     long arrivalNanos = session.getLastFrameNanos();
-    boolean isDelivery = CommandValidator.isOutboxCommand(command);
-    // A delivered event only leaves an outbox, whose run cannot be purged until then.
-    boolean addsData =
-        (command.hasSend() && !isDelivery) || command.hasStart() || command.hasRestore();
+    boolean isDelivery = OutboxCommands.isOutboxCommand(command);
+    CommandHandler handler = CommandHandlers.getHandler(kind);
     CommandResult refusal =
-        addsData && !leadership.getReplica().hasDiskSpace()
+        handler.addsData(command) && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
             : admission.admitCommand(command, dispatcher.getDelayedRunCount());
     if (refusal != null) {
@@ -191,7 +189,7 @@ public final class RequestHandler {
       admission.releaseCommand(sizeBytes);
       return NodeResults.DELIVERIES_BLOCKED;
     }
-    String stoppedRunId = command.hasCancel() || command.hasTerminate() ? command.getRunId() : null;
+    String stoppedRunId = handler.stopsTask() ? command.getRunId() : null;
     leadership.submit(
         command,
         result -> {
@@ -250,17 +248,16 @@ public final class RequestHandler {
   }
 
   private static @Nullable CommandResult checkCommand(ClientSession session, Command command) {
-    Right right = Right.forCommand(command);
-    if (!session.getRights().contains(right)) {
-      return createDenial(right);
+    Permission permission = CommandHandlers.getHandler(command).getPermission(command);
+    if (!session.getPermissions().contains(permission)) {
+      return createDenial(permission);
     }
-    return CommandValidator.validate(command);
+    return CommandHandlers.validateCommand(command);
   }
 
   private static @Nullable CommandResult checkQuery(ClientSession session, Query query) {
-    return session.getRights().stream().anyMatch(right -> right.permits(query))
-        ? CommandValidator.validate(query)
-        : createDenial(query.hasFindReceiver() ? Right.NODE : Right.READ);
+    Permission missing = QueryHandlers.findMissingPermission(query, session.getPermissions());
+    return missing == null ? QueryHandlers.validateQuery(query) : createDenial(missing);
   }
 
   private @Nullable CommandResult handleQuery(ClientSession session, Request request) {
@@ -299,21 +296,17 @@ public final class RequestHandler {
     return null;
   }
 
-  static CommandResult createDenial(Right right) {
+  static CommandResult createDenial(Permission permission) {
     return Results.create(
         ResultCode.RESULT_CODE_PERMISSION_DENIED,
-        "The access token lacks the " + right.name().toLowerCase(Locale.ROOT) + " right");
+        "The access token lacks the " + permission.name().toLowerCase(Locale.ROOT) + " right");
   }
 
   private static int computeSlot(Request request) {
     Query query = request.getQuery();
-    return switch (query.getKindCase()) {
-      case KIND_NOT_SET -> Slots.computeSlot(request.getCommand().getRunId());
-      case LIST_RUNS -> query.getListRuns().getCursor().getSlot();
-      case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor().getSlot();
-      case DESCRIBE, LIST_EVENTS, GET_EVENT, READ_HISTORY, FIND_RECEIVER ->
-          Slots.computeSlot(query.getRunId());
-    };
+    return query.getKindCase() == Query.KindCase.KIND_NOT_SET
+        ? Slots.computeSlot(request.getCommand().getRunId())
+        : Queries.computeSlot(query);
   }
 
   /** Answers one request. It keeps no part of the request, which is garbage once it is encoded. */

@@ -2,7 +2,7 @@ package dev.mailrun.server.security;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import dev.mailrun.server.rpc.Right;
+import dev.mailrun.engine.command.Permission;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -56,7 +56,9 @@ public final class CredentialsDirectory {
     return root.resolve("tokens").resolve(name + ".token");
   }
 
-  /** Generates a CA, the node certificate and one token for each right in an empty directory. */
+  /**
+   * Generates a CA, the node certificate and one token for each permission in an empty directory.
+   */
   public void generate(List<String> hosts, Duration validity)
       throws IOException, GeneralSecurityException {
     checkEmpty();
@@ -69,7 +71,7 @@ public final class CredentialsDirectory {
     writeFile(getNodeDirectory().resolve(NODE_TOKEN), TokenTable.generateToken() + "\n");
     writeFile(getTokenTable(), "# NAME = sha256:HASH RIGHTS. Delete a line to revoke its token.\n");
     for (String name : INITIAL_TOKENS) {
-      addToken(name, TokenTable.parseRights(name));
+      addToken(name, TokenTable.parsePermissions(name));
     }
   }
 
@@ -81,7 +83,7 @@ public final class CredentialsDirectory {
   }
 
   /** Generates a token, and writes it to {@link #getTokenFile} and its hash to the token table. */
-  public void addToken(String name, Set<Right> rights) throws IOException {
+  public void addToken(String name, Set<Permission> permissions) throws IOException {
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")) {
       throw new IllegalArgumentException(
           "The token name '" + name + "' must have 1 to 64 letters, digits, '_', '.' or '-'");
@@ -92,7 +94,7 @@ public final class CredentialsDirectory {
     String token = TokenTable.generateToken();
     writeFile(getTokenFile(name), token + "\n");
     String table = Files.readString(getTokenTable()).stripTrailing() + "\n";
-    writeFile(getTokenTable(), table + TokenTable.formatLine(name, token, rights));
+    writeFile(getTokenTable(), table + TokenTable.formatLine(name, token, permissions));
   }
 
   private Path getTokenTable() {

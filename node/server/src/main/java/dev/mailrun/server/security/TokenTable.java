@@ -3,8 +3,8 @@ package dev.mailrun.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.rpc.Authorizer;
-import dev.mailrun.server.rpc.Right;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -20,8 +20,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The rights of access tokens, by the SHA-256 hash of the token. A token has 256 random bits, so an
- * unsalted fast hash cannot be reversed, and the duration of a lookup reveals nothing useful.
+ * The permissions of access tokens, by the SHA-256 hash of the token. A token has 256 random bits,
+ * so an unsalted fast hash cannot be reversed, and the duration of a lookup reveals nothing useful.
  *
  * <p>The file has one line for each token: {@code NAME = sha256:HASH RIGHT,RIGHT}.
  */
@@ -29,7 +29,7 @@ public final class TokenTable implements Authorizer {
   private static final int TOKEN_BYTES = 32;
   private static final Pattern ENTRY = Pattern.compile("sha256:([0-9a-f]{64})\\s+(.+)");
 
-  private final Map<String, Set<Right>> rightsByHash = new HashMap<>();
+  private final Map<String, Set<Permission>> permissionsByHash = new HashMap<>();
 
   private TokenTable() {}
 
@@ -45,36 +45,37 @@ public final class TokenTable implements Authorizer {
         throw entry.createError("expected NAME = sha256:HASH RIGHT,RIGHT");
       }
       try {
-        table.rightsByHash.put(matcher.group(1), expandRights(parseRights(matcher.group(2))));
+        table.permissionsByHash.put(
+            matcher.group(1), expandPermissions(parsePermissions(matcher.group(2))));
       } catch (IllegalArgumentException e) {
         throw entry.createError(String.valueOf(e.getMessage()));
       }
     }
-    table.rightsByHash.put(hashToken(nodeToken), Set.of(Right.values()));
+    table.permissionsByHash.put(hashToken(nodeToken), Set.of(Permission.values()));
     return table;
   }
 
   @Override
-  public Set<Right> getRights(String token) {
-    return rightsByHash.getOrDefault(hashToken(token), Set.of());
+  public Set<Permission> getPermissions(String token) {
+    return permissionsByHash.getOrDefault(hashToken(token), Set.of());
   }
 
-  /** Parses a comma-separated list of the rights that an operator can grant. */
-  public static Set<Right> parseRights(String list) {
-    Set<Right> rights = EnumSet.noneOf(Right.class);
+  /** Parses a comma-separated list of the permissions that an operator can grant. */
+  public static Set<Permission> parsePermissions(String list) {
+    Set<Permission> permissions = EnumSet.noneOf(Permission.class);
     for (String name : list.split(",", -1)) {
-      rights.add(
+      permissions.add(
           switch (name.strip()) {
-            case "send" -> Right.SEND;
-            case "worker" -> Right.WORKER;
-            case "read" -> Right.READ;
-            case "admin" -> Right.ADMIN;
+            case "send" -> Permission.SEND;
+            case "worker" -> Permission.WORKER;
+            case "read" -> Permission.READ;
+            case "admin" -> Permission.ADMIN;
             default ->
                 throw new IllegalArgumentException(
                     "Unknown right '" + name + "'; expected send, worker, read or admin");
           });
     }
-    return rights;
+    return permissions;
   }
 
   static String generateToken() {
@@ -83,17 +84,19 @@ public final class TokenTable implements Authorizer {
     return "mr1_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
-  static String formatLine(String name, String token, Set<Right> rights) {
+  static String formatLine(String name, String token, Set<Permission> permissions) {
     String names =
-        rights.stream()
+        permissions.stream()
             .sorted()
-            .map(right -> right.name().toLowerCase(Locale.ROOT))
+            .map(permission -> permission.name().toLowerCase(Locale.ROOT))
             .collect(joining(","));
     return name + " = sha256:" + hashToken(token) + " " + names + "\n";
   }
 
-  private static Set<Right> expandRights(Set<Right> rights) {
-    return rights.contains(Right.ADMIN) ? EnumSet.complementOf(EnumSet.of(Right.NODE)) : rights;
+  private static Set<Permission> expandPermissions(Set<Permission> permissions) {
+    return permissions.contains(Permission.ADMIN)
+        ? EnumSet.complementOf(EnumSet.of(Permission.NODE))
+        : permissions;
   }
 
   private static String hashToken(String token) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.mailrun.server.rpc.Right;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.security.NodeSecurity;
 import java.util.HashMap;
 import java.util.Locale;
@@ -19,24 +19,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AccessControlTest {
   private static final String SEND = "POST /v1/runs/r/events/a";
 
-  /** Each token is a list of its rights, as in "SEND,READ". */
+  /** Each token is a list of its permissions, as in "SEND,READ". */
   private static final NodeSecurity WITH_TOKENS =
       new NodeSecurity(
           null,
           null,
           null,
           token ->
-              Stream.of(Right.values())
-                  .filter(right -> token.contains(right.name()))
+              Stream.of(Permission.values())
+                  .filter(permission -> token.contains(permission.name()))
                   .collect(toSet()),
           "",
           Map.of(),
           null);
 
   @Test
-  void everyRouteNeedsExactlyTheRightThatOpenApiDocuments() throws Exception {
+  void everyRouteNeedsExactlyThePermissionThatOpenApiDocuments() throws Exception {
     try (var harness = new HttpHarness(HttpSettings.DEFAULTS, WITH_TOKENS)) {
-      Map<String, String> documented = readDocumentedRights(harness);
+      Map<String, String> documented = readDocumentedPermissions(harness);
       assertThat(documented.keySet())
           .containsExactlyInAnyOrderElementsOf(
               harness.routes.stream()
@@ -49,11 +49,12 @@ class AccessControlTest {
         assertThat(harness.request(requestLine, "").status() != 401)
             .as(requestLine)
             .isEqualTo(open);
-        for (Right right : Right.values()) {
-          int status = harness.request(requestLine, "", "Authorization: bearer " + right).status();
+        for (Permission permission : Permission.values()) {
+          int status =
+              harness.request(requestLine, "", "Authorization: bearer " + permission).status();
           assertThat(status != 403)
-              .as("%s with %s", requestLine, right)
-              .isEqualTo(open || right.name().equalsIgnoreCase(operation.getValue()));
+              .as("%s with %s", requestLine, permission)
+              .isEqualTo(open || permission.name().equalsIgnoreCase(operation.getValue()));
         }
       }
     }
@@ -104,16 +105,17 @@ class AccessControlTest {
     }
   }
 
-  private static Map<String, String> readDocumentedRights(HttpHarness harness) throws Exception {
+  private static Map<String, String> readDocumentedPermissions(HttpHarness harness)
+      throws Exception {
     JsonNode document = new YAMLMapper().readTree(harness.request("GET /openapi.yaml", "").body());
-    var rights = new HashMap<String, String>();
+    var permissions = new HashMap<String, String>();
     for (Map.Entry<String, JsonNode> path : document.path("paths").properties()) {
       for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
-        rights.put(
+        permissions.put(
             operation.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey(),
             operation.getValue().path("x-right").asText());
       }
     }
-    return rights;
+    return permissions;
   }
 }

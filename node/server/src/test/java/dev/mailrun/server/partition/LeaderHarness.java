@@ -10,8 +10,10 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -69,6 +71,7 @@ public final class LeaderHarness implements Replica {
   public final TurnScheduler turns = new TurnScheduler(loop);
   final ReadBudget readBudget = new ReadBudget(loop, turns, READ_BUDGET_BYTES);
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
+  private final CommandBatch.Builder earlierBatch = CommandBatch.newBuilder();
   public final Partitions partitions;
   private final StateMachine machine;
   final RecordingRouter router = new RecordingRouter(loop);
@@ -183,8 +186,28 @@ public final class LeaderHarness implements Replica {
 
   public AtomicReference<CommandResult> submit(Command command) {
     var result = new AtomicReference<CommandResult>();
-    getLeadership().submit(command, result::set);
+    if (policy.getStateMachineVersion() < Limits.MIN_SUPPORTED_VERSION) {
+      logAsEarlierRelease(command);
+    } else {
+      getLeadership().submit(command, result::set);
+    }
     return result;
+  }
+
+  /** Adds {@code command} to an entry of a version whose commands this leader would refuse. */
+  private void logAsEarlierRelease(Command command) {
+    if (earlierBatch.getCommandsCount() == 0) {
+      loop.execute(
+          () -> {
+            propose(earlierBatch.build().toByteString());
+            earlierBatch.clear();
+          });
+    }
+    earlierBatch
+        .setEarliest(getTime())
+        .setLatest(getTime() + 1)
+        .setPolicy(policy)
+        .addCommands(command);
   }
 
   public AtomicReference<QueryResult> describe(String runId, int waitMillis) {

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnknownFieldSet;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
@@ -49,7 +50,7 @@ class ClientSessionTest {
   private static final String LONGEST_NAME = "é".repeat(Limits.MAX_NAME_BYTES / 2);
 
   private final LeaderHarness harness = new LeaderHarness();
-  private Set<Right> rights = EnumSet.allOf(Right.class);
+  private Set<Permission> permissions = EnumSet.allOf(Permission.class);
   private final ClusterMap.Builder map = ClusterMap.newBuilder();
   private final ClientService service =
       new ClientService(
@@ -60,7 +61,7 @@ class ClientSessionTest {
               new AdmissionControl(harness.partitions.getContext()),
               () -> 0),
           harness.dispatcher,
-          _ -> rights,
+          _ -> permissions,
           map::build,
           () -> {
             throw new AssertionError("Only a node may cause a dial back");
@@ -283,8 +284,8 @@ class ClientSessionTest {
   }
 
   @Test
-  void nodeHelloNeedsTheNodeRight() throws Exception {
-    rights = Set.of(Right.SEND);
+  void nodeHelloNeedsTheNodePermission() throws Exception {
+    permissions = Set.of(Permission.SEND);
 
     sendFrame(
         ClientFrame.newBuilder()
@@ -296,7 +297,7 @@ class ClientSessionTest {
 
   @Test
   void requestsOfAClientWithoutATokenAreNotParsed() throws Exception {
-    rights = Set.of();
+    permissions = Set.of();
     byte[] frameWithMalformedRequest = {0x12, 0x01, (byte) 0xff};
 
     session.onFrame(connection, frameWithMalformedRequest);

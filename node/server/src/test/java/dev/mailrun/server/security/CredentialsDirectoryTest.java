@@ -3,8 +3,8 @@ package dev.mailrun.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.rpc.Authorizer;
-import dev.mailrun.server.rpc.Right;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -36,19 +36,20 @@ class CredentialsDirectoryTest {
   }
 
   @Test
-  void eachTokenHasItsOwnRights() throws Exception {
-    credentials.addToken("billing", Set.of(Right.SEND, Right.READ));
+  void eachTokenHasItsOwnPermissions() throws Exception {
+    credentials.addToken("billing", Set.of(Permission.SEND, Permission.READ));
     NodeSecurity security = NodeSecurity.load(credentials.getNodeDirectory());
     Authorizer authorizer = security.authorizer();
-    assertThat(authorizer.getRights(readToken("send"))).containsOnly(Right.SEND);
-    assertThat(authorizer.getRights(readToken("worker"))).containsOnly(Right.WORKER);
-    assertThat(authorizer.getRights(readToken("read"))).containsOnly(Right.READ);
-    assertThat(authorizer.getRights(readToken("billing"))).containsOnly(Right.SEND, Right.READ);
-    assertThat(authorizer.getRights(readToken("admin")))
-        .containsOnly(Right.SEND, Right.WORKER, Right.READ, Right.ADMIN);
-    assertThat(authorizer.getRights(security.nodeToken())).containsOnly(Right.values());
-    assertThat(authorizer.getRights("")).isEmpty();
-    assertThat(authorizer.getRights(readToken("admin") + "x")).isEmpty();
+    assertThat(authorizer.getPermissions(readToken("send"))).containsOnly(Permission.SEND);
+    assertThat(authorizer.getPermissions(readToken("worker"))).containsOnly(Permission.WORKER);
+    assertThat(authorizer.getPermissions(readToken("read"))).containsOnly(Permission.READ);
+    assertThat(authorizer.getPermissions(readToken("billing")))
+        .containsOnly(Permission.SEND, Permission.READ);
+    assertThat(authorizer.getPermissions(readToken("admin")))
+        .containsOnly(Permission.SEND, Permission.WORKER, Permission.READ, Permission.ADMIN);
+    assertThat(authorizer.getPermissions(security.nodeToken())).containsOnly(Permission.values());
+    assertThat(authorizer.getPermissions("")).isEmpty();
+    assertThat(authorizer.getPermissions(readToken("admin") + "x")).isEmpty();
   }
 
   @Test
@@ -76,9 +77,9 @@ class CredentialsDirectoryTest {
     String token = readToken("admin");
     assertThatThrownBy(() -> credentials.generate(List.of(), CredentialsDirectory.DEFAULT_VALIDITY))
         .hasMessageContaining("not empty");
-    assertThatThrownBy(() -> credentials.addToken("admin", Set.of(Right.READ)))
+    assertThatThrownBy(() -> credentials.addToken("admin", Set.of(Permission.READ)))
         .hasMessageContaining("already has a token");
-    assertThatThrownBy(() -> credentials.addToken("../ca", Set.of(Right.READ)))
+    assertThatThrownBy(() -> credentials.addToken("../ca", Set.of(Permission.READ)))
         .hasMessageContaining("token name");
     assertThat(readToken("admin")).isEqualTo(token);
   }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
@@ -74,19 +74,9 @@ interface Call {
       return true;
     }
 
-    /** The start of a child is excluded, because its delivery stamp fences its attempts. */
     @Override
     public long getDeduplicationMillis(long runRetentionMillis) {
-      return switch (command.getKindCase()) {
-        case START ->
-            command.getStart().getParentRunId().isEmpty() ? runRetentionMillis : Long.MAX_VALUE;
-        case SEND -> Idempotency.isClientSend(command) ? runRetentionMillis : Long.MAX_VALUE;
-        case CANCEL, TERMINATE, RESUME, RESEND_DEAD_LETTER -> runRetentionMillis;
-        case ACKNOWLEDGE_DEAD_LETTER ->
-            Math.min(runRetentionMillis, Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS);
-        case SET_TIMEOUT_HOLD -> Math.min(runRetentionMillis, Limits.HOLD_TOKEN_RETENTION_MILLIS);
-        default -> Long.MAX_VALUE;
-      };
+      return Idempotency.getDeduplicationMillis(command, runRetentionMillis);
     }
 
     /** A resume has no request token, and could end a later parking of the run. */
@@ -127,11 +117,7 @@ interface Call {
 
     @Override
     public int computeSlot() {
-      return switch (query.getKindCase()) {
-        case LIST_RUNS -> query.getListRuns().getCursor().getSlot();
-        case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor().getSlot();
-        default -> Slots.computeSlot(query.getRunId());
-      };
+      return Queries.computeSlot(query);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.mailrun.transport.client;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import java.util.HexFormat;
@@ -28,6 +29,30 @@ final class Idempotency {
           .build();
     }
     return command;
+  }
+
+  /**
+   * Returns for how long a run deduplicates {@code command}, or {@link Long#MAX_VALUE} if a fence
+   * makes any delayed attempt harmless. Unless a command is an exception here, that is as long as a
+   * closed run is kept, after which an attempt could reach a later run with the same ID.
+   */
+  static long getDeduplicationMillis(Command command, long runRetentionMillis) {
+    if (isFenced(command)) {
+      return Long.MAX_VALUE;
+    } else if (command.hasAcknowledgeDeadLetter()) {
+      return Math.min(runRetentionMillis, Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS);
+    } else if (command.hasSetTimeoutHold()) {
+      return Math.min(runRetentionMillis, Limits.HOLD_TOKEN_RETENTION_MILLIS);
+    }
+    return runRetentionMillis;
+  }
+
+  private static boolean isFenced(Command command) {
+    return !command.getStart().getParentRunId().isEmpty()
+        || !isClientSend(command)
+        || command.hasRestore()
+        || command.hasCommit()
+        || command.hasFailTask();
   }
 
   /** Such a send can start or reach a later run with its run ID, because nothing fences it. */

@@ -4,6 +4,7 @@ import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.time.MachineClocks;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
@@ -14,7 +15,6 @@ import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeEnvironment;
 import dev.mailrun.server.SystemMonotonicClock;
 import dev.mailrun.server.rpc.Authorizer;
-import dev.mailrun.server.rpc.Right;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
@@ -215,10 +215,10 @@ public final class SimulatedNode {
     nodeToken = token;
   }
 
-  /** Clients and workers have no token, and every right. */
-  private Set<Right> getRights(String token) {
+  /** Clients and workers have no token, and every permission. */
+  private Set<Permission> getPermissions(String token) {
     return (token.isEmpty() || token.equals(nodeToken))
-        ? Authorizer.OPEN.getRights(token)
+        ? Authorizer.OPEN.getPermissions(token)
         : Set.of();
   }
 
@@ -266,7 +266,7 @@ public final class SimulatedNode {
                 new SystemMonotonicClock(machine.getClock()::readLinuxClock),
                 machine.getClock().getBootId()),
             loop.createRandom(),
-            new NodeEnvironment.Networks(loop, loop, this::getRights, nodeToken),
+            new NodeEnvironment.Networks(loop, loop, this::getPermissions, nodeToken),
             new NodeEnvironment.Storage(
                 DataDirectory.open(storage.disk(), witnessDisk),
                 openStore(),

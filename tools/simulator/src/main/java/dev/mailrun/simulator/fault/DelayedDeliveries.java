@@ -1,7 +1,7 @@
 package dev.mailrun.simulator.fault;
 
 import com.google.protobuf.MessageLite;
-import dev.mailrun.engine.command.CommandValidator;
+import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Request;
@@ -43,7 +43,7 @@ public final class DelayedDeliveries {
     if (message instanceof ClientFrame frame) {
       for (Request request : frame.getRequestsList()) {
         Command command = request.getCommand();
-        if (CommandValidator.isOutboxCommand(command)
+        if (OutboxCommands.isOutboxCommand(command)
             && repeatedCommands.add(
                 command.toBuilder().clearSenderSlot().clearSenderPosition().build())) {
           DELAYS.forEach(

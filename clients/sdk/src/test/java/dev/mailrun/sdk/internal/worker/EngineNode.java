@@ -2,9 +2,9 @@ package dev.mailrun.sdk.internal.worker;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.command.CommandValidator;
 import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
@@ -117,7 +117,7 @@ final class EngineNode implements Network, KeyValueReader {
 
   CommandResult apply(Command submitted) {
     Command command = dropsKeyContexts ? removeKeyContexts(submitted) : submitted;
-    CommandResult refusal = CommandValidator.validate(command);
+    CommandResult refusal = CommandHandlers.validateCommand(command);
     return refusal != null ? refusal : engine.apply(getRun(command.getRunId()), command).result();
   }
 

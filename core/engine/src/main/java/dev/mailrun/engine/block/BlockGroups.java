@@ -1,4 +1,4 @@
-package dev.mailrun.engine.history;
+package dev.mailrun.engine.block;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.BlockGroup;
@@ -16,6 +16,7 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -35,7 +36,7 @@ public final class BlockGroups {
     this.limits = limits;
   }
 
-  static int getEndPosition(BlockGroupOrBuilder group) {
+  public static int getEndPosition(BlockGroupOrBuilder group) {
     int position = group.getFirstPosition() + (group.getLastEntry().isEmpty() ? 0 : 1);
     for (int index = 0; index < group.getBlocksCount(); index++) {
       position += group.getBlocks(index).getEntryCount();
@@ -50,7 +51,7 @@ public final class BlockGroups {
         : record.getSealedOrBuilder().getEntryCount();
   }
 
-  int getEntryCount() {
+  public int getEntryCount() {
     return getState().getEntryCount();
   }
 
@@ -62,7 +63,7 @@ public final class BlockGroups {
     return number < getState().getFirstGroup();
   }
 
-  BlockGroup getGroup(long number) {
+  public BlockGroup getGroup(long number) {
     return number == getOpenNumber()
         ? record.getOpenGroup()
         : StoredMessages.parse(BlockGroup.parser(), items.get(RunItems.Kind.BLOCK_GROUP, number));
@@ -72,7 +73,7 @@ public final class BlockGroups {
    * Returns the number of the group with the entry at {@code position}, which is at least {@code
    * minNumber}.
    */
-  long findGroupNumber(int position, long minNumber) {
+  public long findGroupNumber(int position, long minNumber) {
     if (position >= countClosedEntries(record)) {
       return getOpenNumber();
     }
@@ -98,7 +99,7 @@ public final class BlockGroups {
     Map<Long, Payload> payloadsBySequence = new HashMap<>();
     for (HistoryBlock block : getGroup(number).getBlocksList()) {
       for (HistoryEntry entry : HistoryBlocks.decodeBlock(block)) {
-        for (MailboxEvent event : History.getEvents(entry)) {
+        for (MailboxEvent event : getEvents(entry)) {
           if (sequences.contains(event.getSequence())) {
             // The decoded data aliases the whole block.
             ByteString data =
@@ -117,7 +118,7 @@ public final class BlockGroups {
   }
 
   /** Appends {@code addition}, which is uncompressed, and closes the open group if it is full. */
-  void extendOpenGroup(BlockGroup addition) {
+  public void extendOpenGroup(BlockGroup addition) {
     int blockCount = record.getOpenGroup().getBlocksCount();
     BlockGroup.Builder group =
         record.getOpenGroup().toBuilder()
@@ -156,7 +157,7 @@ public final class BlockGroups {
   }
 
   /** Discards all groups, which then await {@link #removeDiscarded}. */
-  void discardAll() {
+  public void discardAll() {
     if (record.hasOpenGroup()) {
       closeGroup(record.getOpenGroup().toBuilder());
     }
@@ -171,7 +172,7 @@ public final class BlockGroups {
     }
   }
 
-  boolean hasDiscarded() {
+  public boolean hasDiscarded() {
     return isDiscarded(getState().getFirstDiscardedGroup());
   }
 
@@ -180,7 +181,7 @@ public final class BlockGroups {
    *
    * @return the group if it may refer to other items, and otherwise an empty one, without a read
    */
-  BlockGroup removeDiscarded() {
+  public BlockGroup removeDiscarded() {
     SealedState.Builder state = record.getSealedBuilder();
     long number = state.getFirstDiscardedGroup();
     BlockGroup group =
@@ -206,5 +207,20 @@ public final class BlockGroups {
 
   private SealedStateOrBuilder getState() {
     return record.getSealedOrBuilder();
+  }
+
+  /** Counts {@code quotaBytes} of a new history entry, or of one of its events. */
+  public static void addUnsealedBytes(RunRecord.Builder record, long quotaBytes) {
+    if (record.hasSealed()) {
+      SealedState.Builder state = record.getSealedBuilder();
+      // The count at the conversion lacks the undecodable events.
+      state.setUnsealedBytes(Math.max(state.getUnsealedBytes() + quotaBytes, 0));
+    }
+  }
+
+  public static List<MailboxEvent> getEvents(HistoryEntry entry) {
+    return entry.hasWait()
+        ? entry.getWait().getEventsList()
+        : entry.getCloseMailbox().getEventsList();
   }
 }

@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.CommandHandlers;
+import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -33,7 +35,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class CommandValidatorTest {
+class CommandValidationTest {
   private static final String LONGEST_NAME = "é".repeat(256);
   private static final Payload LARGEST_PAYLOAD =
       createPayload("x".repeat(Limits.MAX_PAYLOAD_BYTES));
@@ -76,7 +78,7 @@ class CommandValidatorTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("createInvalidCommands")
   void refusalNamesTheCause(String expectedMessage, Command.Builder command) {
-    CommandResult refusal = CommandValidator.validate(command.build());
+    CommandResult refusal = CommandHandlers.validateCommand(command.build());
 
     assertThat(refusal.getCode()).isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
     assertThat(refusal.getMessage()).contains(expectedMessage);
@@ -89,7 +91,8 @@ class CommandValidatorTest {
             .setPayload(LARGEST_PAYLOAD)
             .setStart(createStart(LONGEST_NAME).setInput(LARGEST_PAYLOAD));
 
-    assertThat(CommandValidator.validate(wrapSend(send).setRunId(LONGEST_NAME).build())).isNull();
+    assertThat(CommandHandlers.validateCommand(wrapSend(send).setRunId(LONGEST_NAME).build()))
+        .isNull();
   }
 
   @Test
@@ -101,7 +104,7 @@ class CommandValidatorTest {
                 wrapSend(createSend("a", "r1").setPayload(OVERSIZED_PAYLOAD)),
                 wrapCommit(createCommit().setComplete(OVERSIZED_PAYLOAD)),
                 wrapCommit(createCommit(step, step, step, step))))
-        .extracting(command -> CommandValidator.validate(command.build()).getCode())
+        .extracting(command -> CommandHandlers.validateCommand(command.build()).getCode())
         .containsOnly(RESULT_CODE_PAYLOAD_TOO_LARGE);
   }
 
@@ -112,7 +115,8 @@ class CommandValidatorTest {
         ListCursor.newBuilder().setSlot(slot).setAfterKey(ByteString.copyFromUtf8(afterKey));
     Query query = Query.newBuilder().setListRuns(ListRuns.newBuilder().setCursor(cursor)).build();
 
-    assertThat(CommandValidator.validate(query).getCode()).isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
+    assertThat(QueryHandlers.validateQuery(query).getCode())
+        .isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
   }
 
   private static Command.Builder wrapSend(SendEvent.Builder send) {

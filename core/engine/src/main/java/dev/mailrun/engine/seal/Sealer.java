@@ -1,6 +1,7 @@
-package dev.mailrun.engine.record;
+package dev.mailrun.engine.seal;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
@@ -14,6 +15,8 @@ import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.SealLimits;
 import dev.mailrun.engine.mailbox.Mailbox;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.Scopes;
 import dev.mailrun.protocol.MailboxEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,15 +170,6 @@ public final class Sealer {
     }
   }
 
-  /** Counts {@code quotaBytes} of a new history entry, or of one of its events. */
-  public static void addUnsealedBytes(RunRecord.Builder record, long quotaBytes) {
-    if (record.hasSealed()) {
-      SealedState.Builder state = record.getSealedBuilder();
-      // The count at the conversion lacks the undecodable events.
-      state.setUnsealedBytes(Math.max(state.getUnsealedBytes() + quotaBytes, 0));
-    }
-  }
-
   private static boolean isSealable(Run run) {
     return run.record.hasSealed() && !run.isClosed();
   }
@@ -270,7 +264,7 @@ public final class Sealer {
         }
         state.setLastSealedSequence(Math.max(state.getLastSealedSequence(), sequence));
       }
-      addUnsealedBytes(run.record, -loaded.computeQuotaBytes());
+      BlockGroups.addUnsealedBytes(run.record, -loaded.computeQuotaBytes());
     }
     if (!content.isEmpty()) {
       run.history.keptEntries.copyFromBlock(content, Scopes.getSkippedRanges(run));

@@ -1,0 +1,213 @@
+package dev.mailrun.engine;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.build.BuildLedger;
+import dev.mailrun.engine.cache.RunCache;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.CommandTarget;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.DeadLetters;
+import dev.mailrun.engine.format.PartitionMetadata;
+import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.keyscheme.KeySchemes;
+import dev.mailrun.engine.lifecycle.Lifecycle;
+import dev.mailrun.engine.outbox.Outbox;
+import dev.mailrun.engine.record.Identifiers;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.restore.Restore;
+import dev.mailrun.engine.retention.Retention;
+import dev.mailrun.engine.seal.Sealer;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.time.PartitionClock;
+import dev.mailrun.engine.wait.TimerEntry;
+import dev.mailrun.engine.wait.Waits;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.StartRun;
+
+/** The state of a partition besides its runs, and the steps that all changes of a run share. */
+final class PartitionState implements CommandTarget {
+  /** The policy of a partition until an entry sets one. It must be the same in every release. */
+  private static final PartitionPolicy INITIAL_POLICY =
+      PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(1).build();
+
+  private final SlotRange slots;
+  private final RunCache cache;
+  private final Migration migration;
+  private Restore restore;
+  private BuildLedger builds;
+  private LogContext context;
+  private long startedRunCount;
+  private int sweptEndSlot;
+
+  PartitionState(SlotRange slots, ByteString metadata, RunCache cache, Migration migration) {
+    this.slots = slots;
+    this.cache = cache;
+    this.migration = migration;
+    PartitionMetadata stored = StoredMessages.parse(PartitionMetadata.parser(), metadata);
+    if (stored.hasPolicy()) {
+      checkVersion(stored.getPolicy());
+    } else {
+      stored = stored.toBuilder().setPolicy(INITIAL_POLICY).build();
+    }
+    builds = migration.openBuilds(stored);
+    openParts(stored, migration.openClock(stored));
+  }
+
+  private void openParts(PartitionMetadata stored, PartitionClock clock) {
+    restore = migration.openRestore(slots, cache, stored);
+    context =
+        new LogContext(
+            clock,
+            stored.getPolicy(),
+            migration.openDeliveries(stored),
+            migration.openRules(stored),
+            migration.openUpgrader(stored));
+    cache.setUpgrader(context.upgrader());
+    startedRunCount = stored.getStartedRunCount();
+    sweptEndSlot = stored.getSweptEndSlot();
+  }
+
+  /** Advances log time and adopts the policy for the commands of {@code batch}. */
+  void beginBatch(CommandBatch batch) {
+    // An absent policy has version 0. Any other older one is from a leader with an outdated map.
+    PartitionPolicy policy =
+        Policies.isOlder(batch.getPolicy(), context.policy())
+            ? context.policy()
+            : checkVersion(batch.getPolicy());
+    if (policy.getStateMachineVersion() == context.policy().getStateMachineVersion()) {
+      PartitionClock clock = context.clock().advance(batch, policy, restore.isInProgress());
+      context =
+          new LogContext(clock, policy, context.deliveries(), context.rules(), context.upgrader());
+    } else {
+      switchVersion(batch, policy);
+    }
+    builds.recordEntry(batch, context.clock().getIndexTime(), restore.isInProgress());
+    if (startedRunCount == 0 && !restore.hasBegun() && context.rules().tracksSweep()) {
+      sweptEndSlot = Slots.COUNT;
+    }
+  }
+
+  private void switchVersion(CommandBatch batch, PartitionPolicy policy) {
+    int version = policy.getStateMachineVersion();
+    PartitionClock clock =
+        migration
+            .switchClock(context.clock(), version)
+            .advance(batch, policy, restore.isInProgress());
+    PartitionMetadata.Builder metadata = createMetadata();
+    migration.switchVersion(metadata, version, clock);
+    PartitionMetadata converted = metadata.setPolicy(policy).build();
+    BuildLedger previous = builds;
+    builds = migration.openBuilds(converted);
+    builds.inheritUpdateCount(previous);
+    openParts(converted, clock);
+  }
+
+  PartitionMetadata.Builder createMetadata() {
+    PartitionMetadata.Builder metadata =
+        PartitionMetadata.newBuilder()
+            .setPolicy(context.policy())
+            .setStartedRunCount(startedRunCount)
+            .setSweptEndSlot(sweptEndSlot);
+    context.clock().writeTo(metadata);
+    context.deliveries().writeTo(metadata);
+    context.upgrader().writeTo(metadata);
+    restore.writeTo(metadata);
+    builds.writeTo(metadata);
+    return metadata;
+  }
+
+  private PartitionPolicy checkVersion(PartitionPolicy policy) {
+    int version = policy.getStateMachineVersion();
+    if (version < migration.getMinVersion() || version > PartitionEngine.STATE_MACHINE_VERSION) {
+      throw new IllegalStateException(
+          "The partition uses state machine version "
+              + version
+              + ", but this release supports "
+              + migration.getMinVersion()
+              + " to "
+              + PartitionEngine.STATE_MACHINE_VERSION);
+    }
+    return policy;
+  }
+
+  /** Returns the number of last slots that may hold runs in the format of an earlier release. */
+  int countUnsweptSlots() {
+    return Math.clamp(slots.endSlot() - sweptEndSlot, 0, slots.size());
+  }
+
+  Restore getRestore() {
+    return restore;
+  }
+
+  BuildLedger getBuilds() {
+    return builds;
+  }
+
+  @Override
+  public LogContext getContext() {
+    return context;
+  }
+
+  @Override
+  public boolean prepareRun(Run run) {
+    boolean isAdjusted = context.clock().adjustRecord(run.record);
+    return Waits.expireOpenWait(run, context) || isAdjusted;
+  }
+
+  @Override
+  public Run startRun(RunHandle handle, StartRun start) {
+    Run run = cache.createRun(handle);
+    context.clock().initializeRecord(run.record);
+    run.payloads.selectDigest(context.rules().usesSha256());
+    long instanceId =
+        Identifiers.computeInstanceId(handle.getRunId(), context.now(), ++startedRunCount);
+    Lifecycle.initializeRun(run, start, instanceId, context.now());
+    KeySchemes.initializeRun(run, start, builds.getProtocol1ActiveAt(), context);
+    context.deliveries().onRunStarted(run);
+    return run;
+  }
+
+  @Override
+  public void storeRun(RunHandle handle, Run run) {
+    context.clock().adjustIndexTimes(run.record);
+    context.rules().onRunChanged(run, handle.getIndexEntries().getRows(Table.DEAD_LETTERS));
+    TimerEntry.updateSchedule(run, context);
+    Outbox.updateSchedule(run, context.now());
+    DeadLetters.updateFirstSequence(run, context);
+    Sealer.sealAfterChange(run, context);
+    Retention.updateSchedule(run, context);
+    context.upgrader().upgradeRecord(run.record);
+    handle.update(run);
+  }
+
+  @Override
+  public void deleteRun(RunHandle handle, Run run) {
+    context.deliveries().onRunDeleted(run);
+    handle.update(null);
+  }
+
+  @Override
+  public CommandResult applyRestoreStep(RunHandle handle, RestoreStep step) {
+    boolean wasInProgress = restore.isInProgress();
+    CommandResult result = restore.applyStep(handle, step, startedRunCount > 0, context);
+    if (!wasInProgress && restore.isInProgress()) {
+      builds.setBackupVersion(step.getStateMachineVersion(), context.clock().getIndexTime());
+      // A backup of any version may precede the end of its cluster's sweep.
+      sweptEndSlot = 0;
+      PartitionMetadata.Builder metadata = createMetadata();
+      migration.beginRestore(metadata, step.getStateMachineVersion());
+      openParts(metadata.build(), context.clock());
+    }
+    return result;
+  }
+
+  @Override
+  public void recordSweptSlots(int endSlot) {
+    sweptEndSlot = Math.max(sweptEndSlot, endSlot);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.mailrun.engine;
+
+import static dev.mailrun.engine.command.Checks.createInvalid;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.command.Checks;
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.query.DescribeHandler;
+import dev.mailrun.engine.query.FindReceiverHandler;
+import dev.mailrun.engine.query.GetEventHandler;
+import dev.mailrun.engine.query.ListDeadLettersHandler;
+import dev.mailrun.engine.query.ListEventsHandler;
+import dev.mailrun.engine.query.ListRunsHandler;
+import dev.mailrun.engine.query.ListingHandler;
+import dev.mailrun.engine.query.QueryHandler;
+import dev.mailrun.engine.query.ReadHistoryHandler;
+import dev.mailrun.engine.query.RunQueryHandler;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.SlotRange;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The handler of each kind of query. */
+public final class QueryHandlers {
+  private QueryHandlers() {}
+
+  /** Returns null for a query without a known kind. */
+  private static @Nullable QueryHandler findHandler(Query query) {
+    return switch (query.getKindCase()) {
+      case DESCRIBE -> new DescribeHandler();
+      case LIST_EVENTS -> new ListEventsHandler();
+      case GET_EVENT -> new GetEventHandler();
+      case READ_HISTORY -> new ReadHistoryHandler();
+      case LIST_RUNS -> new ListRunsHandler();
+      case LIST_DEAD_LETTERS -> new ListDeadLettersHandler();
+      case FIND_RECEIVER -> new FindReceiverHandler();
+      case KIND_NOT_SET -> null;
+    };
+  }
+
+  /** Returns null if {@code permissions} suffice for {@code query}. */
+  public static @Nullable Permission findMissingPermission(
+      Query query, Set<Permission> permissions) {
+    QueryHandler handler = findHandler(query);
+    if (handler == null) {
+      return permissions.contains(Permission.READ) ? null : Permission.READ;
+    }
+    return permissions.stream().anyMatch(handler::isPermitted) ? null : handler.getPermission();
+  }
+
+  /** Returns the refusal of {@code query}, or null if it is valid. */
+  public static @Nullable CommandResult validateQuery(Query query) {
+    QueryHandler handler = findHandler(query);
+    try {
+      if (handler == null) {
+        throw createInvalid("The query has no known kind");
+      }
+      handler.validateQuery(query);
+      return null;
+    } catch (Checks.RefusalException e) {
+      return e.toResult();
+    }
+  }
+
+  /** Answers a valid listing; see {@link ListingHandler#listPage}. */
+  public static QueryResult listPage(
+      KeyValueReader store, SlotRange slots, Query query, LogContext context) {
+    return ((ListingHandler) requireNonNull(findHandler(query)))
+        .listPage(store, slots, query, context);
+  }
+
+  /** Answers a query of {@code run}, which is null if it does not exist. */
+  static QueryResult answerQuery(@Nullable Run run, Query query, LogContext context) {
+    if (!(findHandler(query) instanceof RunQueryHandler handler)) {
+      return Results.toQueryResult(
+          Results.create(
+              RESULT_CODE_INVALID_ARGUMENT, query.getKindCase() + " is not a query of one run"));
+    }
+    if (run == null) {
+      return handler.answerForAbsentRun(query, context);
+    }
+    QueryResult.Builder result = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
+    handler.answerQuery(run, query, context, result);
+    return result.build();
+  }
+}

@@ -1,0 +1,22 @@
+package dev.mailrun.engine;
+
+import dev.mailrun.engine.deadletter.DeadLetterIndex;
+import dev.mailrun.engine.index.IndexSchema;
+import dev.mailrun.engine.outbox.OutboxIndex;
+import dev.mailrun.engine.retention.RetentionIndex;
+import dev.mailrun.engine.task.DispatchIndex;
+import dev.mailrun.engine.wait.TimerIndex;
+
+/** The indexes that the engine derives from each run. */
+final class RunIndexes {
+  static final IndexSchema SCHEMA =
+      new IndexSchema(
+          new TimerIndex(),
+          DispatchIndex.RUNNABLE,
+          DispatchIndex.PARKED,
+          new OutboxIndex(),
+          new RetentionIndex(),
+          new DeadLetterIndex());
+
+  private RunIndexes() {}
+}

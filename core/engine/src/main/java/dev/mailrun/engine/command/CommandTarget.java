@@ -1,0 +1,32 @@
+package dev.mailrun.engine.command;
+
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.StartRun;
+
+/** The operations of a partition that concern more than one feature, for {@link CommandHandler}. */
+public interface CommandTarget {
+  LogContext getContext();
+
+  /** Adjusts the times of {@code run} and expires its overdue wait. Returns whether it changed. */
+  boolean prepareRun(Run run);
+
+  /** Creates the run of {@code handle}, which the caller then stores. */
+  Run startRun(RunHandle handle, StartRun start);
+
+  /**
+   * Updates the schedules and index entries of a changed run, and adds it to the next checkpoint.
+   */
+  void storeRun(RunHandle handle, Run run);
+
+  /** Deletes a run that has no item outside its record. */
+  void deleteRun(RunHandle handle, Run run);
+
+  CommandResult applyRestoreStep(RunHandle handle, RestoreStep step);
+
+  /** Records that no record below {@code endSlot} awaits conversion. */
+  void recordSweptSlots(int endSlot);
+}

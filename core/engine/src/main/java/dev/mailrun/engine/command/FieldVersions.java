@@ -1,0 +1,39 @@
+package dev.mailrun.engine.command;
+
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Message;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Limits;
+import java.util.List;
+
+/**
+ * The state machine version that the fields of a command need. A replica of an earlier release
+ * would ignore a newer field, so the leader refuses such a command until every node supports its
+ * version.
+ */
+public final class FieldVersions {
+
+  private static final int FIRST_VERSION_4_NUMBER = 300;
+
+  private FieldVersions() {}
+
+  /** A partition has a version below any result only briefly, after a full-stop upgrade. */
+  public static int getFirstVersion(Command command) {
+    return hasVersion4Number(command) ? 4 : Limits.MIN_SUPPORTED_VERSION;
+  }
+
+  private static boolean hasVersion4Number(Object value) {
+    return switch (value) {
+      case List<?> elements -> elements.stream().anyMatch(FieldVersions::hasVersion4Number);
+      case EnumValueDescriptor constant -> constant.getNumber() >= FIRST_VERSION_4_NUMBER;
+      case Message message ->
+          !message.getUnknownFields().isEmpty()
+              || message.getAllFields().entrySet().stream()
+                  .anyMatch(
+                      field ->
+                          field.getKey().getNumber() >= FIRST_VERSION_4_NUMBER
+                              || hasVersion4Number(field.getValue()));
+      default -> false;
+    };
+  }
+}

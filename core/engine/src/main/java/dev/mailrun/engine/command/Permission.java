@@ -1,0 +1,14 @@
+package dev.mailrun.engine.command;
+
+/** What an access token permits. */
+public enum Permission {
+  /** Starts runs and sends events. */
+  SEND,
+  /** Executes tasks, and reads the histories that they need. */
+  WORKER,
+  READ,
+  /** Cancels, terminates and resumes runs, resolves dead letters and manages the cluster. */
+  ADMIN,
+  /** Delivers the commands of an outbox and the steps of a restore. Only nodes have it. */
+  NODE
+}

@@ -1,0 +1,36 @@
+package dev.mailrun.engine.command;
+
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.Command;
+
+/** A handler that sees its run with adjusted times and no overdue wait, and need not store it. */
+public abstract class RunCommandHandler implements CommandHandler {
+  @Override
+  public final Outcome applyCommand(CommandTarget partition, RunHandle handle, Command command) {
+    Run run = handle.getRun();
+    if (run == null || !run.isVisible()) {
+      return applyToAbsentRun(partition, handle, command);
+    }
+    LogContext context = partition.getContext();
+    boolean isPrepared = partition.prepareRun(run);
+    Outcome outcome = applyToRun(run, command, context);
+    boolean isAnswerRecorded = context.deliveries().recordAnswer(run, command);
+    if (outcome.changedRun() || isPrepared || isAnswerRecorded) {
+      partition.storeRun(handle, run);
+    }
+    return outcome;
+  }
+
+  /**
+   * Applies {@code command} to an existing run, which it may modify only if the outcome says so.
+   */
+  protected abstract Outcome applyToRun(Run run, Command command, LogContext context);
+
+  /** Applies {@code command} to a run that does not exist or is being deleted. */
+  protected Outcome applyToAbsentRun(CommandTarget partition, RunHandle handle, Command command) {
+    LogContext context = partition.getContext();
+    return Outcome.unchanged(context.deliveries().refuseForAbsentRun(command, context));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.mailrun.engine.lifecycle;
+
+import static dev.mailrun.engine.command.Checks.checkReason;
+
+import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.command.RunCommandHandler;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.Command;
+
+/** Requests the cancellation of a run. */
+public final class CancelHandler extends RunCommandHandler {
+  @Override
+  public Permission getPermission(Command command) {
+    return Permission.ADMIN;
+  }
+
+  @Override
+  public void validateCommand(Command command) {
+    checkReason(command.getCancel().getReason());
+  }
+
+  @Override
+  public boolean stopsTask() {
+    return true;
+  }
+
+  @Override
+  protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    return Outcome.changedIfOk(Lifecycle.cancelRun(run, command.getCancel(), context.now()));
+  }
+}

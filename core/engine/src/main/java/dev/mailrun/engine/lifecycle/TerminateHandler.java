@@ -1,0 +1,52 @@
+package dev.mailrun.engine.lifecycle;
+
+import static dev.mailrun.engine.command.Checks.checkReason;
+
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.command.RunCommandHandler;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.Command;
+import org.jspecify.annotations.Nullable;
+
+/** Closes a run without running its handler. */
+public final class TerminateHandler extends RunCommandHandler {
+  @Override
+  public Permission getPermission(Command command) {
+    return Permission.ADMIN;
+  }
+
+  @Override
+  public void validateCommand(Command command) {
+    checkReason(command.getTerminate().getReason());
+  }
+
+  @Override
+  public boolean stopsTask() {
+    return true;
+  }
+
+  @Override
+  public boolean mayReadItems(RunHandle handle) {
+    return true;
+  }
+
+  @Override
+  public @Nullable ItemPrefetch createPrefetch(
+      RunHandle handle, Command command, LogContext context) {
+    return handle.createSpilledPrefetch(
+        copy -> {
+          context.upgrader().recoverLastRead(copy, context);
+          UnreadEvents.reclaimUncommittedEvents(copy);
+        });
+  }
+
+  @Override
+  protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    return Outcome.changedIfOk(Lifecycle.terminateRun(run, command.getTerminate(), context));
+  }
+}

@@ -1,0 +1,24 @@
+package dev.mailrun.engine.parking;
+
+import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.command.RunCommandHandler;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.Command;
+
+/** Makes a parked run runnable. */
+public final class ResumeHandler extends RunCommandHandler {
+  @Override
+  public Permission getPermission(Command command) {
+    return Permission.ADMIN;
+  }
+
+  @Override
+  public void validateCommand(Command command) {}
+
+  @Override
+  protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    return Outcome.changedIfOk(Parking.resumeRun(run, context));
+  }
+}

@@ -1,0 +1,27 @@
+package dev.mailrun.engine.query;
+
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the unacknowledged dead letters. */
+public final class ListDeadLettersHandler extends ListingHandler {
+  @Override
+  protected Table selectIndex(Query query) {
+    return Table.DEAD_LETTERS;
+  }
+
+  @Override
+  protected byte @Nullable [] fillPage(
+      KeyValueReader store,
+      KeyValueReader.Cursor keys,
+      byte[] startKey,
+      Query query,
+      LogContext context,
+      QueryResult.Builder page) {
+    return new DeadLetterListing(store, query.getListDeadLetters(), page).fillPage(keys, startKey);
+  }
+}

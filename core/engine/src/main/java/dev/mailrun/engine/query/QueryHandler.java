@@ -1,0 +1,18 @@
+package dev.mailrun.engine.query;
+
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.protocol.Query;
+
+/** Everything that a node knows about one kind of query. A handler has no state. */
+public sealed interface QueryHandler permits RunQueryHandler, ListingHandler {
+  default Permission getPermission() {
+    return Permission.READ;
+  }
+
+  default boolean isPermitted(Permission permission) {
+    return permission == getPermission();
+  }
+
+  /** Checks the limits that need no state, with {@link Checks}. */
+  void validateQuery(Query query);
+}

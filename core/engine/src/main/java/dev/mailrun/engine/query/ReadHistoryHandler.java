@@ -1,0 +1,37 @@
+package dev.mailrun.engine.query;
+
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.SkippedRanges;
+import java.util.List;
+
+/** Reads a page of the history, which workers also need for a replay. */
+public final class ReadHistoryHandler implements RunQueryHandler {
+  @Override
+  public boolean isPermitted(Permission permission) {
+    return permission == Permission.READ || permission == Permission.WORKER;
+  }
+
+  @Override
+  public void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result) {
+    ReadHistory request = query.getReadHistory();
+    int fromPosition = Math.clamp(request.getFromPosition(), 0, run.history.getLength());
+    int maxEntryCount = request.getLimit() <= 0 ? Integer.MAX_VALUE : request.getLimit();
+    List<HistoryEntry> page =
+        request.getAcceptsBlocks() && request.getIncludePayloads()
+            ? run.history.readTaskPage(fromPosition, maxEntryCount, SkippedRanges.NONE)
+            : run.history.readPage(fromPosition, maxEntryCount, request.getIncludePayloads());
+    result
+        .setRun(
+            RunQueries.describeRun(run, request.getIncludePayloads() && fromPosition == 0, context))
+        .addAllHistory(
+            request.getAcceptsPlainBlocks() ? page : HistoryBlocks.expandPlainBlocks(page))
+        .setHasMore(fromPosition + HistoryBlocks.expand(page).size() < run.history.getLength());
+  }
+}

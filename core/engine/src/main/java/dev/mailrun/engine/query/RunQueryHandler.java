@@ -1,0 +1,28 @@
+package dev.mailrun.engine.query;
+
+import static dev.mailrun.engine.command.Checks.checkName;
+
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.Results;
+
+/** Answers a query of one run from applied state. An overdue wait still appears open. */
+public non-sealed interface RunQueryHandler extends QueryHandler {
+  @Override
+  default void validateQuery(Query query) {
+    checkName("runId", query.getRunId());
+  }
+
+  /**
+   * Fills {@code result}, whose code is OK, without modifying {@code run}. The engine may first
+   * call it on another thread with a copy of the run, to prefetch the items that it reads.
+   */
+  void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result);
+
+  default QueryResult answerForAbsentRun(Query query, LogContext context) {
+    return Results.toQueryResult(RunResults.RUN_NOT_FOUND);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.mailrun.engine.send;
+
+import static dev.mailrun.engine.command.Checks.check;
+import static dev.mailrun.engine.command.Checks.checkAwaitedName;
+import static dev.mailrun.engine.command.Checks.checkName;
+import static dev.mailrun.engine.command.Checks.checkPayload;
+import static dev.mailrun.engine.command.Checks.checkSentName;
+import static dev.mailrun.engine.command.Checks.checkText;
+
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.CommandTarget;
+import dev.mailrun.engine.command.OutboxCommands;
+import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.command.RunCommandHandler;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.NameQueue;
+import dev.mailrun.engine.mailbox.Mailbox;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.start.RunStarts;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.OutboxReferenceIds;
+import dev.mailrun.protocol.SendEvent;
+import org.jspecify.annotations.Nullable;
+
+/** Adds an event to a mailbox, and starts its run first if the send says how. */
+public final class SendHandler extends RunCommandHandler {
+  @Override
+  public Permission getPermission(Command command) {
+    return OutboxCommands.isOutboxCommand(command) ? Permission.NODE : Permission.SEND;
+  }
+
+  @Override
+  public void validateCommand(Command command) {
+    validateSend(command.getSend());
+    check(
+        !OutboxReferenceIds.isReserved(command.getSend().getReferenceId())
+            || OutboxCommands.isOutboxCommand(command),
+        "A referenceId that starts with mailrun:<16 hex digits>: is reserved for events between runs");
+  }
+
+  /** A delivered event only leaves an outbox, whose run cannot be purged until then. */
+  @Override
+  public boolean addsData(Command command) {
+    return !OutboxCommands.isOutboxCommand(command);
+  }
+
+  /** A list spills when an item does not fit, and no item takes half of the list's space. */
+  @Override
+  public boolean mayReadItems(RunHandle handle) {
+    return handle.getEncodedSize() >= handle.getInlineLimits().listBytes() / 2
+        || handle.hasSealedFormat();
+  }
+
+  @Override
+  public @Nullable ItemPrefetch createPrefetch(
+      RunHandle handle, Command command, LogContext context) {
+    SendEvent send = command.getSend();
+    Run run = handle.getRun();
+    return run != null
+            && (run.events.mayReadToFind(send.getReferenceId())
+                || run.record.getSpilledNameCount() > 0
+                || (run.mailbox.hasSpilled() && run.record.getUnreadCount() > 0))
+        ? handle.createPrefetch(copy -> readSendItems(copy.mailbox, send))
+        : null;
+  }
+
+  @Override
+  protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    SendEvent send = command.getSend();
+    CommandResult result = Sends.applySend(run, command, false, context);
+    boolean changedRun =
+        switch (result.getCode()) {
+          case RESULT_CODE_ACCEPTED -> true;
+          // The receiver of a delivery records some of its refusals.
+          case RESULT_CODE_QUOTA_EXCEEDED -> Sends.isRunToRun(send);
+          default -> Sends.endsForwarding(send, context);
+        };
+    return new Outcome(result, changedRun);
+  }
+
+  @Override
+  protected Outcome applyToAbsentRun(CommandTarget partition, RunHandle handle, Command command) {
+    SendEvent send = command.getSend();
+    if (!send.hasStart()) {
+      return super.applyToAbsentRun(partition, handle, command);
+    }
+    LogContext context = partition.getContext();
+    CommandResult refusal = handle.getRun() == null ? Sends.checkQuota(0, send, context) : null;
+    if (refusal != null) {
+      context.deliveries().recordRefusalWithoutRun(command);
+      return Outcome.unchanged(refusal);
+    }
+    return RunStarts.startRun(
+        partition,
+        handle,
+        command,
+        send.getStart(),
+        run -> {
+          if (send.getRemainingForwardCount() > 0) {
+            run.record.setIsFollowUp(true).setAwaitingForwards(true);
+          }
+          return Sends.applySend(run, command, true, context);
+        });
+  }
+
+  private static void validateSend(SendEvent send) {
+    checkName("referenceId", send.getReferenceId());
+    checkText("earlierReferenceId", send.getEarlierReferenceId(), Limits.MAX_NAME_BYTES);
+    if (send.hasStart()) {
+      check(
+          send.getTargetInstanceId() == 0
+              && (send.getDeliveryStamp() == 0 || send.getStart().getInstanceId() != 0),
+          "A send with targetInstanceId, or with deliveryStamp but no instanceId, cannot start a run");
+      RunStarts.validateStart(send.getStart());
+    }
+    if (send.getTargetInstanceId() != 0 && Mailbox.isChildOutcomeName(send.getName())) {
+      // An outcome wraps a result of the maximum size; the size of the command bounds it.
+      checkAwaitedName(send.getName());
+    } else {
+      checkSentName(send.getName());
+      checkPayload("payload", send.getPayload());
+    }
+  }
+
+  /** Reads the reference ID, and the original event or else the tail of the name's queue. */
+  private static void readSendItems(Mailbox mailbox, SendEvent send) {
+    long sequence = mailbox.findSequence(send.getReferenceId());
+    if (sequence == 0) {
+      NameQueue queue = mailbox.getQueue(send.getName());
+      sequence = queue.getUnreadCount() == 0 ? 0 : queue.getTailSequence();
+    }
+    if (mailbox.hasEvent(sequence)) {
+      mailbox.getEvent(sequence);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.mailrun.engine.wait;
+
+import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.command.RunCommandHandler;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import java.util.List;
+
+/** Holds or releases the timeouts of one run. */
+public final class TimeoutHoldHandler extends RunCommandHandler {
+  @Override
+  public Permission getPermission(Command command) {
+    return Permission.ADMIN;
+  }
+
+  @Override
+  public void validateCommand(Command command) {}
+
+  @Override
+  protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    CommandResult result = TimeoutHolds.setHold(run, command.getSetTimeoutHold(), context);
+    Waits.expireOpenWait(run, context);
+    // The leader dropped the entry if it fell due during the hold.
+    return Outcome.changedIfOk(result, List.of(Table.TIMERS));
+  }
+}
