@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import dev.mailrun.cli.common.CommandException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Unmatched;
 

@@ -14,6 +14,9 @@ import dev.mailrun.cli.client.RunActionCommand;
 import dev.mailrun.cli.client.SendCommand;
 import dev.mailrun.cli.client.StartCommand;
 import dev.mailrun.cli.client.TimeoutsCommand;
+import dev.mailrun.cli.common.CommandException;
+import dev.mailrun.cli.common.ExitCode;
+import dev.mailrun.cli.common.Parsers;
 import dev.mailrun.cli.dev.DemoCommand;
 import dev.mailrun.cli.dev.DevCommand;
 import dev.mailrun.cli.dev.ServerAotTrainingCommand;
@@ -27,7 +30,6 @@ import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -117,17 +119,9 @@ public final class Main {
     addHelpOptions(commandLine);
     String version = Main.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version("mailrun " + Objects.toString(version, "(unpackaged)"));
-    return configureParser(commandLine)
+    return Parsers.configureParser(commandLine)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler(Main::reportFailure);
-  }
-
-  /** Applies the value syntax that all commands share. */
-  public static CommandLine configureParser(CommandLine commandLine) {
-    return commandLine
-        .setExpandAtFiles(false)
-        .setUsageHelpWidth(100)
-        .registerConverter(Duration.class, Units::parseDuration);
   }
 
   private static void addTools(CommandLine commandLine) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EventKey;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.ErrorCode;
 import dev.mailrun.sdk.EventKey;

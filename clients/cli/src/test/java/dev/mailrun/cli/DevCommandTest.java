@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.cli.client.ApiRequest;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.cli.dev.LocalResources;
 import java.io.IOException;
 import java.net.InetAddress;

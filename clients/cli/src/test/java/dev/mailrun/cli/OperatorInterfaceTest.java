@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.TestInstallation.Result;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.protocol.HistoryEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.server.security.CredentialsDirectory;

@@ -3,6 +3,7 @@ package dev.mailrun.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cli.TestInstallation.Result;
+import dev.mailrun.cli.common.ExitCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;

@@ -35,7 +35,7 @@ final class ClusterSession implements RequestSession {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
   ClusterSession(ConnectionOptions options) {
-    SslContext sslContext = ClientTls.createContext(options);
+    SslContext sslContext = ClientTls.createContext(options.caFile());
     loop =
         new NettyEventLoop(
             "mailrun-client", failure -> logger.error("Failure on the I/O thread", failure));

@@ -1,2 +1,2 @@
-/** Cluster time, membership, placement and the controller. */
+/** The interfaces and settings that a cluster member shares with its node. */
 package dev.mailrun.cluster;

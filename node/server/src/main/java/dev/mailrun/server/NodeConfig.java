@@ -4,6 +4,7 @@ import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.ReplicationSettings;
+import dev.mailrun.server.environment.NodeLimits;
 import java.time.Duration;
 
 /**

@@ -4,6 +4,7 @@ import dev.mailrun.protocol.Fitness;
 import dev.mailrun.replication.FitnessInputs;
 import dev.mailrun.replication.group.OperationTimer;
 import dev.mailrun.server.dispatch.WorkerDiscovery;
+import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.rpc.ClientReachability;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;

@@ -2,6 +2,7 @@ package dev.mailrun.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.http.HttpApi;
 import dev.mailrun.server.http.HttpSettings;
 import dev.mailrun.server.partition.PartitionContext;

@@ -2,15 +2,16 @@ package dev.mailrun.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.cluster.NodeLocation;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.replication.ReplicationSettings;
-import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.environment.Authorizer;
+import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.rpc.LoopbackNetwork;
 import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.storage.directory.DataDirectory;

@@ -1,6 +1,6 @@
 package dev.mailrun.simulator;
 
-import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;

@@ -2,8 +2,8 @@ package dev.mailrun.simulator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
-import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.wire.Envelope;
 import dev.mailrun.cluster.wire.PeerFrame;
 import dev.mailrun.engine.command.OutboxCommands;

@@ -1,7 +1,7 @@
 package dev.mailrun.simulator;
 
-import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.protocol.ClusterMap;

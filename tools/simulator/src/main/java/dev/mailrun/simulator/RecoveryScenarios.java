@@ -1,6 +1,6 @@
 package dev.mailrun.simulator;
 
-import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.RecoverRequest;

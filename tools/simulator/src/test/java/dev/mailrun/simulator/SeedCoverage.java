@@ -1,6 +1,6 @@
 package dev.mailrun.simulator;
 
-import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.host.ReplicaHost;

@@ -1,8 +1,8 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mailrun.cli.CommandException;
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.CommandException;
+import dev.mailrun.cli.common.ExitCode;
 
 /** A request that did not succeed, with the node's problem document or one of the same form. */
 public final class ApiException extends CommandException {

@@ -2,7 +2,7 @@ package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.mailrun.cli.Units;
+import dev.mailrun.cli.common.Units;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

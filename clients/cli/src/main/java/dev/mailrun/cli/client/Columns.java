@@ -1,7 +1,7 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mailrun.cli.Terminal;
+import dev.mailrun.cli.common.Terminal;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;

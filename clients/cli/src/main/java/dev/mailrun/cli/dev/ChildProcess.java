@@ -1,6 +1,6 @@
 package dev.mailrun.cli.dev;
 
-import dev.mailrun.cli.CommandException;
+import dev.mailrun.cli.common.CommandException;
 import dev.mailrun.cli.process.ProcessLifetime;
 import java.io.IOException;
 import java.nio.file.Path;

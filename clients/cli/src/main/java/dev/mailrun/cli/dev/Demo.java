@@ -1,7 +1,7 @@
 package dev.mailrun.cli.dev;
 
-import dev.mailrun.cli.Terminal;
 import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.cli.common.Terminal;
 import dev.mailrun.cli.dev.DemoShipment.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,6 +1,6 @@
 package dev.mailrun.cli.dev;
 
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.cli.process.ProcessLifetime;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.mailrun.cli.CommandException;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.cli.client.ApiException;
 import dev.mailrun.cli.client.ApiRequest;
 import dev.mailrun.cli.client.Polling;
+import dev.mailrun.cli.common.CommandException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package dev.mailrun.cli.dev;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mailrun.cli.CommandException;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.cli.client.ApiException;
 import dev.mailrun.cli.client.ApiRequest;
 import dev.mailrun.cli.client.Polling;
+import dev.mailrun.cli.common.CommandException;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;

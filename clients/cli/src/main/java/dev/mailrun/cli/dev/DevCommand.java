@@ -1,7 +1,7 @@
 package dev.mailrun.cli.dev;
 
-import dev.mailrun.cli.CommandException;
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.CommandException;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.cli.process.ProcessLifetime;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.io.IOException;

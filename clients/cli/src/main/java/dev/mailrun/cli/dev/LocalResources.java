@@ -1,6 +1,6 @@
 package dev.mailrun.cli.dev;
 
-import dev.mailrun.cli.CommandException;
+import dev.mailrun.cli.common.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,8 +1,9 @@
 package dev.mailrun.cli.dev;
 
-import dev.mailrun.cli.CommandException;
-import dev.mailrun.cli.ExitCode;
-import dev.mailrun.cli.Main;
+import dev.mailrun.bench.BenchCommand;
+import dev.mailrun.cli.common.CommandException;
+import dev.mailrun.cli.common.ExitCode;
+import dev.mailrun.cli.common.Parsers;
 import dev.mailrun.cli.process.ProcessLifetime;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -114,14 +116,15 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
     var arguments =
         new ArrayList<>(
             List.of(
-                "bench",
                 "--addresses=" + String.join(",", layout.getClientAddresses()),
                 "--ca-file=" + credentials.getCaFile(),
                 "--token-file=" + credentials.getTokenFile("admin"),
                 "--warmup=0s",
                 "--duration=4s"));
     arguments.addAll(loadOptions);
-    int exitCode = Main.createCommandLine("bench").execute(arguments.toArray(String[]::new));
+    int exitCode =
+        Parsers.configureParser(new CommandLine(BenchCommand.class))
+            .execute(arguments.toArray(String[]::new));
     if (exitCode != ExitCode.OK) {
       throw new CommandException("The training load " + loadOptions + " exited with " + exitCode);
     }

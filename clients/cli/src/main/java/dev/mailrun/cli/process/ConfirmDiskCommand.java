@@ -1,6 +1,6 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.storage.directory.DataDirectory;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,6 +1,6 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.cluster.formation.Fork;
 import dev.mailrun.cluster.map.MapForks.NodeAddresses;
 import dev.mailrun.engine.PartitionEngine;

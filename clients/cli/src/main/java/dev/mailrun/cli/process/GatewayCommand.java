@@ -1,6 +1,6 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.server.GatewayProcess;
 import dev.mailrun.transport.netty.Addresses;
 import java.io.IOException;

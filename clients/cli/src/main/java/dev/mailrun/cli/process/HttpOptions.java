@@ -1,6 +1,6 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.Units;
+import dev.mailrun.cli.common.Units;
 import dev.mailrun.server.http.HttpSettings;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.ExitCode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CountDownLatch;

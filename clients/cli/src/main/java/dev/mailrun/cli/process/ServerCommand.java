@@ -1,6 +1,6 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeProcess;
 import java.io.IOException;

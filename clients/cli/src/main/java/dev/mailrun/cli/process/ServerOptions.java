@@ -1,7 +1,7 @@
 package dev.mailrun.cli.process;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.mailrun.cli.Units;
+import dev.mailrun.cli.common.Units;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.PartitionPolicy;

@@ -2,8 +2,8 @@ package dev.mailrun.cli.process;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.mailrun.cli.Main;
-import dev.mailrun.cli.Units;
+import dev.mailrun.cli.common.Parsers;
+import dev.mailrun.cli.common.Units;
 import dev.mailrun.server.security.SettingsFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -141,6 +141,6 @@ final class SettingSources {
   }
 
   private CommandLine createParser() {
-    return Main.configureParser(new CommandLine(options));
+    return Parsers.configureParser(new CommandLine(options));
   }
 }

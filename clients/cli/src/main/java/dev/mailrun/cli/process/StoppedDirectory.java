@@ -1,7 +1,7 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.cli.CommandException;
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.CommandException;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.mailrun.cli.process;
 
 import dev.mailrun.bench.AccessOptions;
-import dev.mailrun.cli.ExitCode;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.examples.ExampleWorkflows;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.worker.Worker;

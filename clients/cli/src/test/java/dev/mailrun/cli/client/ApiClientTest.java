@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
-import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cli.TestCluster;
 import dev.mailrun.cli.TestInstallation;
+import dev.mailrun.cli.common.ExitCode;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -3,8 +3,8 @@ package dev.mailrun.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
-import dev.mailrun.cli.ExitCode;
 import dev.mailrun.cli.TestCluster;
+import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;

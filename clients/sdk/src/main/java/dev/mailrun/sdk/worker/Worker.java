@@ -47,7 +47,7 @@ public final class Worker implements AutoCloseable {
     core =
         new WorkerCore(
             loop,
-            new NettyNetwork(loop, ClientTls.createContext(builder.connection), null),
+            new NettyNetwork(loop, ClientTls.createContext(builder.connection.caFile()), null),
             HandlerEnvironment.createThreaded(stepPool.createQueue()),
             new HandlerThreadPool("mailrun-handler", loader)::createQueue,
             stepPool::createQueue,

@@ -223,4 +223,13 @@ public final class BlockGroups {
         ? entry.getWait().getEventsList()
         : entry.getCloseMailbox().getEventsList();
   }
+
+  /** Encodes a small record that has only the closed block groups of {@code record}. */
+  public static byte[] encodeSealedHistory(RunRecord.Builder record) {
+    return RecordCodec.encodeRecord(
+        RunRecord.newBuilder()
+            .setFormatVersion(RecordCodec.SEALED_FORMAT)
+            .setSealed(record.getSealed().toBuilder().setEntryCount(countClosedEntries(record)))
+            .addAllSkippedBounds(record.getSkippedBoundsList()));
+  }
 }

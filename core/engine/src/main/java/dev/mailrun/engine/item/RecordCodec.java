@@ -3,7 +3,6 @@ package dev.mailrun.engine.item;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.store.RecordCompression;
 import java.io.IOException;
@@ -48,17 +47,6 @@ public final class RecordCodec {
 
   public static byte[] encodeRecord(RunRecord.Builder record) {
     return record.build().toByteArray();
-  }
-
-  /** Encodes a small record that has only the closed block groups of {@code record}. */
-  public static byte[] encodeSealedHistory(RunRecord.Builder record) {
-    return encodeRecord(
-        RunRecord.newBuilder()
-            .setFormatVersion(SEALED_FORMAT)
-            .setSealed(
-                record.getSealed().toBuilder()
-                    .setEntryCount(BlockGroups.countClosedEntries(record)))
-            .addAllSkippedBounds(record.getSkippedBoundsList()));
   }
 
   /** Returns whether {@link #decodeRecord} accepts {@code encoded}. */

@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
+import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
@@ -12,7 +13,6 @@ import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
-import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.lifecycle.Lifecycle;
@@ -98,7 +98,7 @@ public final class Tasks {
     }
     return run.history.keptEntries.hasAllFrom(firstPosition, Scopes.getSkippedRanges(run))
         ? null
-        : new ItemPrefetch(handle, RecordCodec.encodeSealedHistory(run.record), operation);
+        : new ItemPrefetch(handle, BlockGroups.encodeSealedHistory(run.record), operation);
   }
 
   public static CommandResult failTask(Run run, FailTask failure, LogContext context) {

@@ -17,7 +17,7 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.TaskTokens;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.replication.Replica;
-import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.transport.EventLoop;

@@ -1,7 +1,7 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.engine.command.Permission;
-import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.environment.Authorizer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.NetUtil;

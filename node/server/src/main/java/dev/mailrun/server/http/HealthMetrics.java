@@ -1,6 +1,6 @@
 package dev.mailrun.server.http;
 
-import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.replication.ReplicaStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;

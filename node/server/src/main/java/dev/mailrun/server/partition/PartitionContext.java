@@ -2,8 +2,8 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.PartitionPolicy;
-import dev.mailrun.server.NodeLimits;
-import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.environment.NodeLimits;
+import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;

@@ -8,7 +8,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
-import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.transport.TurnScheduler.Phase;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package dev.mailrun.server.rpc;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.server.NodeLimits;
+import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.EventLoop;

@@ -3,15 +3,16 @@ package dev.mailrun.server.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.peer.ForwarderVerifier;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Limits;
-import dev.mailrun.server.NodeEnvironment;
 import dev.mailrun.server.dispatch.Dispatcher;
+import dev.mailrun.server.environment.Authorizer;
+import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.Network;

@@ -1,7 +1,7 @@
 package dev.mailrun.server.security;
 
 import dev.mailrun.protocol.TextFiles;
-import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.environment.Authorizer;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;

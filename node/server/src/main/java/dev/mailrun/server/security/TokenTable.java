@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.mailrun.engine.command.Permission;
-import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.environment.Authorizer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;

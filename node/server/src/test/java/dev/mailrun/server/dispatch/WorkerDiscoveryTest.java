@@ -15,7 +15,7 @@ import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
-import dev.mailrun.server.NodeMetrics;
+import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerChannel;

@@ -64,7 +64,7 @@ public final class HttpSender implements Sender, AutoCloseable {
   public HttpSender(ConnectionOptions options, int threadCount, int maxConnections, boolean json) {
     this.accessToken = options.accessToken();
     this.json = json;
-    SslContext sslContext = ClientTls.createContext(options);
+    SslContext sslContext = ClientTls.createContext(options.caFile());
     options.addresses().forEach(address -> nodes.add(new Node(address)));
     int poolSize = Math.max(1, maxConnections / (threadCount * nodes.size()));
     for (int index = 0; index < threadCount; index++) {

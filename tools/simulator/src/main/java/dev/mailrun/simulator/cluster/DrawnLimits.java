@@ -4,7 +4,7 @@ import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.SealLimits;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.server.NodeConfig;
-import dev.mailrun.server.NodeLimits;
+import dev.mailrun.server.environment.NodeLimits;
 import java.util.random.RandomGenerator;
 
 /**

@@ -1,7 +1,7 @@
 package dev.mailrun.simulator.cluster;
 
-import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.engine.command.Permission;
@@ -12,9 +12,9 @@ import dev.mailrun.protocol.NodeIntent;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
 import dev.mailrun.server.NodeConfig;
-import dev.mailrun.server.NodeEnvironment;
 import dev.mailrun.server.SystemMonotonicClock;
-import dev.mailrun.server.rpc.Authorizer;
+import dev.mailrun.server.environment.Authorizer;
+import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;

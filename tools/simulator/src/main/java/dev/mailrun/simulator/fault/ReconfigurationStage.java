@@ -1,6 +1,6 @@
 package dev.mailrun.simulator.fault;
 
-import dev.mailrun.cluster.ClusterMember;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaStatus;

@@ -15,7 +15,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunDescription;
-import dev.mailrun.server.NodeLimits;
+import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.FinalState;

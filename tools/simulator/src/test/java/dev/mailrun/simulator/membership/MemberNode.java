@@ -1,11 +1,11 @@
 package dev.mailrun.simulator.membership;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.cluster.ClusterMember;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.MemberSettings;
 import dev.mailrun.cluster.NodeLocation;
 import dev.mailrun.cluster.ReplicaManagerFactory;
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.peer.FencedException;
 import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.replication.HostEnvironment;

@@ -1,6 +1,5 @@
 package dev.mailrun.sdk.internal.client;
 
-import dev.mailrun.sdk.ConnectionOptions;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
@@ -11,11 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClientTls {
   private ClientTls() {}
 
-  /**
-   * Returns a context that trusts only the {@code caFile} of {@code options}, or null without one.
-   */
-  public static @Nullable SslContext createContext(ConnectionOptions options) {
-    Path caFile = options.caFile();
+  /** Returns a context that trusts only {@code caFile}, or null without one. */
+  public static @Nullable SslContext createContext(@Nullable Path caFile) {
     if (caFile == null) {
       return null;
     }

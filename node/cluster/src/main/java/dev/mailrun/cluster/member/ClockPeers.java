@@ -1,4 +1,4 @@
-package dev.mailrun.cluster;
+package dev.mailrun.cluster.member;
 
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.time.ClockMembers;

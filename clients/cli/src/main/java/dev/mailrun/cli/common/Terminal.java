@@ -1,4 +1,4 @@
-package dev.mailrun.cli;
+package dev.mailrun.cli.common;
 
 import dev.mailrun.protocol.PrintableText;
 import java.io.PrintWriter;

@@ -1,4 +1,4 @@
-package dev.mailrun.cli;
+package dev.mailrun.cli.common;
 
 /** The exit statuses of the commands. */
 public final class ExitCode {

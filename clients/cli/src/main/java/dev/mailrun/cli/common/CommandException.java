@@ -1,4 +1,4 @@
-package dev.mailrun.cli;
+package dev.mailrun.cli.common;
 
 /** A failure that is reported as one line and an {@link ExitCode}. */
 public class CommandException extends RuntimeException {

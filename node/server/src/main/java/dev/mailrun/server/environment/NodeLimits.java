@@ -1,4 +1,4 @@
-package dev.mailrun.server;
+package dev.mailrun.server.environment;
 
 import dev.mailrun.engine.item.InlineLimits;
 

@@ -1,4 +1,4 @@
-package dev.mailrun.server.rpc;
+package dev.mailrun.server.environment;
 
 import dev.mailrun.engine.command.Permission;
 import java.util.EnumSet;

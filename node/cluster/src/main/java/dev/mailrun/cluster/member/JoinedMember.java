@@ -1,6 +1,12 @@
-package dev.mailrun.cluster;
+package dev.mailrun.cluster.member;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.cluster.ClientProber;
+import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.cluster.ClusterTimeouts;
+import dev.mailrun.cluster.LoadSource;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.ReplicaManagerFactory;
 import dev.mailrun.cluster.control.ControlContext;
 import dev.mailrun.cluster.control.ControlPlane;
 import dev.mailrun.cluster.control.ControllerHost;

@@ -1,4 +1,4 @@
-package dev.mailrun.cli;
+package dev.mailrun.cli.common;
 
 import java.time.Duration;
 import java.util.Map;

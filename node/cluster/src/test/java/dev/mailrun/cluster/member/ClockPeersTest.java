@@ -1,4 +1,4 @@
-package dev.mailrun.cluster;
+package dev.mailrun.cluster.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,13 @@
-package dev.mailrun.cluster;
+package dev.mailrun.cluster.member;
 
 import static dev.mailrun.cluster.AdminErrors.createError;
 
+import dev.mailrun.cluster.ClientProber;
+import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.cluster.LoadSource;
+import dev.mailrun.cluster.MemberEnvironment;
+import dev.mailrun.cluster.MemberSettings;
+import dev.mailrun.cluster.ReplicaManagerFactory;
 import dev.mailrun.cluster.control.StatusBuilder;
 import dev.mailrun.cluster.formation.Founder;
 import dev.mailrun.cluster.formation.Joiner;

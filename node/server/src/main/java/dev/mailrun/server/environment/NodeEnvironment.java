@@ -1,7 +1,6 @@
-package dev.mailrun.server;
+package dev.mailrun.server.environment;
 
 import dev.mailrun.cluster.time.MachineClocks;
-import dev.mailrun.server.rpc.Authorizer;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.transport.EventLoop;

@@ -1,4 +1,4 @@
-package dev.mailrun.server;
+package dev.mailrun.server.environment;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;

@@ -1,0 +1,2 @@
+/** The identities and outcomes of child runs. */
+package dev.mailrun.engine.child;

@@ -1,0 +1,2 @@
+/** The history entries of a run, and the pages in which they are read. */
+package dev.mailrun.engine.history;

@@ -1,0 +1,2 @@
+/** Decides how the idempotency keys of a run are numbered. */
+package dev.mailrun.engine.keyscheme;

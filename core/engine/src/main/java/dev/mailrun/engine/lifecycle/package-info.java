@@ -1,0 +1,2 @@
+/** Initializes, cancels, continues and closes runs. */
+package dev.mailrun.engine.lifecycle;

@@ -1,0 +1,2 @@
+/** The events of a run, by sequence, by reference ID and by name. */
+package dev.mailrun.engine.mailbox;

@@ -1,0 +1,2 @@
+/** Retries failed tasks, and parks and resumes runs. */
+package dev.mailrun.engine.parking;

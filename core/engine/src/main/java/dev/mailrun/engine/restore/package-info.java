@@ -1,0 +1,2 @@
+/** Exports the rows of a backup, and loads them into a new partition. */
+package dev.mailrun.engine.restore;

@@ -1,0 +1,2 @@
+/** The paced background work of a run, up to its deletion. */
+package dev.mailrun.engine.retention;

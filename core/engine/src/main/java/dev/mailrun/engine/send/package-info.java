@@ -1,0 +1,2 @@
+/** The command that adds an event to a mailbox. */
+package dev.mailrun.engine.send;

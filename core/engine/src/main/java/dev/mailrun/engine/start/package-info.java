@@ -1,0 +1,2 @@
+/** The command that starts a run. */
+package dev.mailrun.engine.start;

@@ -1,0 +1,2 @@
+/** Builds the tasks of workers, and applies their commits and failures. */
+package dev.mailrun.engine.task;

@@ -1,0 +1,2 @@
+/** The time of a partition: its log time, deadlines, and the corrections of stored times. */
+package dev.mailrun.engine.time;

@@ -1,0 +1,2 @@
+/** Converts the runs that earlier releases stored. */
+package dev.mailrun.migration.record;

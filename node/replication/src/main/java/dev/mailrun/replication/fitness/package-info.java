@@ -1,0 +1,2 @@
+/** Measures which peers are fit to lead. */
+package dev.mailrun.replication.fitness;

@@ -1,0 +1,2 @@
+/** The store of ordered tables, on RocksDB. */
+package dev.mailrun.storage.rocksdb;

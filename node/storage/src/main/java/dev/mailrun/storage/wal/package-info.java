@@ -1,0 +1,2 @@
+/** The write-ahead log that all groups of a node share. */
+package dev.mailrun.storage.wal;
