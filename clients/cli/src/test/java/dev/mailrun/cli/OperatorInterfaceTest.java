@@ -89,7 +89,7 @@ class OperatorInterfaceTest {
   void commandsCloseRunsAndHandleDeadLetters() throws Exception {
     run("send", "letters", "a", "1", "--start-workflow=idle");
     run("send", "letters", "a", "2");
-    assertThat(run("resume", "letters")).isEqualTo("Resumed runs: 1");
+    assertThat(run("resume", "letters")).isEqualTo("The run is neither parked nor in a backoff");
     assertThat(run("resume", "--all")).isEqualTo("Resumed runs: 0");
     assertThat(run("terminate", "letters", "--reason=test")).isEqualTo("Terminated letters");
     assertThat(run("dead-letters", "list").lines().filter(line -> line.startsWith("letters")))

@@ -133,7 +133,7 @@ public final class MailrunClient implements AutoCloseable {
         createCommand(runId).setTerminate(TerminateRun.newBuilder().setReason(reason)));
   }
 
-  /** Makes a parked run try its handler again. */
+  /** Makes a parked run try its handler again, and ends the backoff of a failed step. */
   public void resume(String runId) {
     executeAndRequireOk(createCommand(runId).setResume(ResumeRun.getDefaultInstance()));
   }

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mailrun resume}. */
-@Command(description = "Retry one parked run, or all of them.")
+@Command(description = "Retry a run that is parked or in a backoff, or all parked runs.")
 public final class ResumeCommand extends ClientCommand {
   /** The runs of one page are resumed at the same time, on one connection each. */
   private static final int PAGE_SIZE = 64;
@@ -31,17 +31,18 @@ public final class ResumeCommand extends ClientCommand {
       throw new IllegalArgumentException(
           "Give either RUN_ID, or --all with an optional --workflow");
     }
-    if (runId != null) {
-      client.call(createRequest(runId));
-    }
+    long runCount = runId == null ? resumeAll(client) : resumeRun(client, runId) ? 1 : 0;
     return ApiClient.createObject()
-        .put("outcome", "resumed")
-        .put("runCount", all ? resumeAll(client) : 1);
+        .put("outcome", runId != null && runCount == 0 ? "unchanged" : "resumed")
+        .put("runCount", runCount);
   }
 
   @Override
   void printText(JsonNode answer, PrintWriter output) {
-    output.println("Resumed runs: " + answer.path("runCount"));
+    output.println(
+        answer.path("outcome").asText().equals("unchanged")
+            ? "The run is neither parked nor in a backoff"
+            : "Resumed runs: " + answer.path("runCount"));
   }
 
   private long resumeAll(ApiClient client) throws IOException, InterruptedException {
@@ -66,8 +67,7 @@ public final class ResumeCommand extends ClientCommand {
   private static boolean resumeIfOpen(ApiClient client, String id)
       throws IOException, InterruptedException {
     try {
-      client.call(createRequest(id));
-      return true;
+      return resumeRun(client, id);
     } catch (ApiException e) {
       if (e.getCode().equals("run_closed")) {
         return false;
@@ -76,7 +76,10 @@ public final class ResumeCommand extends ClientCommand {
     }
   }
 
-  private static ApiRequest createRequest(String id) {
-    return ApiRequest.of("POST", "v1", "runs", id, "resume");
+  /** Returns false if the run was neither parked nor in a backoff. */
+  private static boolean resumeRun(ApiClient client, String id)
+      throws IOException, InterruptedException {
+    JsonNode answer = client.call(ApiRequest.of("POST", "v1", "runs", id, "resume"));
+    return !answer.path("outcome").asText().equals("unchanged");
   }
 }

@@ -102,6 +102,16 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a resume ends backoffs too, and reports if it had no effect. */
+  default boolean endsBackoffsAtResume() {
+    return true;
+  }
+
+  /** Returns whether the retry delay of a run that has lost workers grows beyond that of others. */
+  default boolean extendsCrashBackoff() {
+    return true;
+  }
+
   /** Returns whether a termination leaves the state of the cancellation unchanged. */
   default boolean keepsCancellationAtTermination() {
     return true;

@@ -2,8 +2,6 @@ package dev.mailrun.engine.parking;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import java.util.List;
@@ -22,6 +20,11 @@ public final class Parking {
   private static final long FIRST_RETRY_DELAY_MILLIS = 100;
   private static final long FIRST_PARKED_DELAY_MILLIS = 10_000;
   private static final int MAX_PARKED_DOUBLINGS = 6;
+
+  /** Each retry of a run that lost workers may cost another, so its delay grows to about a day. */
+  private static final int MAX_CRASH_DOUBLINGS = 13;
+
+  /** Of a run that has lost no worker. */
   public static final long MAX_RETRY_DELAY_MILLIS =
       (FIRST_PARKED_DELAY_MILLIS << MAX_PARKED_DOUBLINGS) * 3 / 2;
 
@@ -41,8 +44,12 @@ public final class Parking {
         Math.max(
             run.record.getTaskFailureCount() + (isEarlyRetry ? 0 : 1),
             parkAtOnce ? MAX_CONSECUTIVE_FAILURES : 0);
+    boolean mayKillWorkers =
+        run.record.getCrashedBuildIdsCount() > 0 && context.rules().extendsCrashBackoff();
     int parkedAttemptCount =
-        Math.min(failureCount - MAX_CONSECUTIVE_FAILURES, MAX_PARKED_DOUBLINGS);
+        Math.min(
+            failureCount - MAX_CONSECUTIVE_FAILURES,
+            mayKillWorkers ? MAX_CRASH_DOUBLINGS : MAX_PARKED_DOUBLINGS);
     boolean parked = parkedAttemptCount >= 0;
     long delayMillis =
         parked
@@ -86,17 +93,12 @@ public final class Parking {
     }
   }
 
-  public static CommandResult resumeRun(Run run, LogContext context) {
-    if (run.isClosed()) {
-      return RunResults.createRunClosed(run);
+  /** Forgets the failed tasks of an open run, and makes it due at once. */
+  public static void resumeRun(Run run, LogContext context) {
+    if (context.rules().keepsRunnableSinceAtResume() && run.hasHandlerWork()) {
+      run.record.setRunnableSince(RunnableTime.getRunnableSince(run.record));
     }
-    if (run.record.getParked()) {
-      if (context.rules().keepsRunnableSinceAtResume() && run.hasHandlerWork()) {
-        run.record.setRunnableSince(RunnableTime.getRunnableSince(run.record));
-      }
-      clearFailures(run);
-      run.record.setDispatchAt(context.now());
-    }
-    return RunResults.createSuccess(run);
+    clearFailures(run);
+    run.record.setDispatchAt(context.now());
   }
 }

@@ -28,6 +28,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WaitEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -157,6 +158,34 @@ class TaskTest extends EngineTestBase {
     partition.now += 5;
 
     assertThat(run.resume().getRunStatus()).isEqualTo(RUN_STATUS_RUNNING);
+    assertThat(partition.notifications)
+        .last()
+        .isEqualTo(new TestPartition.Notification(Table.RUNNABLE, "order-17", partition.now));
+  }
+
+  @Test
+  void resumeEndsTheBackoffOfAStepButNoOtherWait() {
+    var sleep = WaitEntry.newBuilder().setTimeoutMs(60_000);
+    run.openWait(sleep.clone().setRetriedStep("book"));
+    partition.now += 5;
+
+    assertThat(run.resume().getUnchanged()).isFalse();
+
+    assertThat(run.describe().hasOpenWait()).isFalse();
+    assertThat(partition.notifications)
+        .last()
+        .isEqualTo(new TestPartition.Notification(Table.RUNNABLE, "order-17", partition.now));
+    run.openWait(sleep);
+    assertThat(run.resume().getUnchanged()).isTrue();
+    assertThat(run.describe().hasOpenWait()).isTrue();
+  }
+
+  @Test
+  void resumeEndsTheBackoffOfAFailedTask() {
+    run.failTask(false);
+
+    assertThat(run.resume().getUnchanged()).isFalse();
+
     assertThat(partition.notifications)
         .last()
         .isEqualTo(new TestPartition.Notification(Table.RUNNABLE, "order-17", partition.now));

@@ -92,6 +92,16 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean endsBackoffsAtResume() {
+    return version >= 4;
+  }
+
+  @Override
+  public boolean extendsCrashBackoff() {
+    return version >= 4;
+  }
+
+  @Override
   public boolean keepsRunnableSinceAtResume() {
     return version >= 3;
   }

@@ -81,7 +81,15 @@ final class RunCommandRoutes {
 
   private void resumeRun(Exchange exchange) {
     var resume = ResumeRun.getDefaultInstance();
-    submitCommand(exchange, createCommand(exchange).setResume(resume), "resumed");
+    runs.submit(
+        createCommand(exchange).setResume(resume).build(),
+        ResultCallbacks.onCommandSuccess(
+            exchange, result -> exchange.respond(describeResume(result))));
+  }
+
+  private static Response describeResume(CommandResult result) {
+    return describeOutcome(
+        HttpResponseStatus.ACCEPTED, result.getUnchanged() ? "unchanged" : "resumed");
   }
 
   private void submitCommand(Exchange exchange, Command.Builder command, String outcome) {

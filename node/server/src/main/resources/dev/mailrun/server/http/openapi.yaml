@@ -312,13 +312,13 @@ paths:
   /v1/runs/{runId}/resume:
     post:
       operationId: resumeRun
-      summary: Retry a parked run
+      summary: Retry a parked run, or a step that is in its backoff
       x-right: admin
       parameters:
         - $ref: "#/components/parameters/runId"
       responses:
         "202":
-          description: The run is not parked.
+          description: The outcome is resumed, or unchanged if the run was neither parked nor in a backoff.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
@@ -842,7 +842,7 @@ components:
       properties:
         outcome:
           type: string
-          enum: [started, already_exists, cancel_requested, terminated, resumed, acknowledged,
+          enum: [started, already_exists, cancel_requested, terminated, resumed, unchanged, acknowledged,
             closed, loaded, held, released]
         conflict: {type: boolean, description: The workflow or input differs from the first start.}
     BackupSession:

@@ -811,7 +811,7 @@ class DispatcherTest {
   void parkedRunReachesWorkersAtDoublingIntervals(boolean reportsStart) {
     parkRunForCrashes();
 
-    for (long minSeconds = 10; minSeconds <= 160; minSeconds *= 2) {
+    for (long minSeconds = 10; minSeconds <= 1_280; minSeconds *= 2) {
       var worker = new TestWorker(harness, "build", 10);
       assertThat(worker.takeTasksAfter(1_000 * minSeconds - 500)).isEmpty();
       List<Task> tasks = worker.takeTasksAfter(500 * minSeconds + 1_000);

@@ -42,7 +42,8 @@ export function createRunActions(run, reload) {
     ? []
     : [
         createButton('Send event', () => openSendDialog(run, reload), 'primary'),
-        run.status === 'parked' && createButton('Resume', () => openDialog(resumeDialog, reload)),
+        (run.status === 'parked' || Boolean(run.openWait?.retriedStep)) &&
+          createButton('Resume', () => openDialog(resumeDialog, reload)),
         createHoldButton(path, createName(run.runId), run.timeoutsHeld, reload),
         createStopButton(
           'cancel',

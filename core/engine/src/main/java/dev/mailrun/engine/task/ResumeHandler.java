@@ -1,0 +1,47 @@
+package dev.mailrun.engine.task;
+
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
+
+import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.command.RunCommandHandler;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.parking.Parking;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.wait.Waits;
+import dev.mailrun.protocol.Command;
+import java.util.List;
+
+/** Ends what delays a run's next attempt: its parking, or the backoff of its handler or step. */
+public final class ResumeHandler extends RunCommandHandler {
+  @Override
+  public Permission getPermission(Command command) {
+    return Permission.ADMIN;
+  }
+
+  @Override
+  public void validateCommand(Command command) {}
+
+  @Override
+  protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    if (run.isClosed()) {
+      return Outcome.unchanged(RunResults.createRunClosed(run));
+    }
+    boolean endsBackoffs = context.rules().endsBackoffsAtResume();
+    boolean hasFailedTask =
+        run.record.getParked() || (endsBackoffs && run.record.getTaskFailureCount() > 0);
+    boolean hasFailedStep = endsBackoffs && !run.record.getOpenWait().getRetriedStep().isEmpty();
+    if (hasFailedTask) {
+      Parking.resumeRun(run, context);
+    }
+    if (hasFailedStep) {
+      // The history shows no timeout before its deadline.
+      run.record.getOpenWaitBuilder().setDeadline(context.now());
+      Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
+    }
+    return hasFailedTask || hasFailedStep || !endsBackoffs
+        ? Outcome.changed(RunResults.createSuccess(run))
+        : Outcome.unchanged(RunResults.createSuccess(run).toBuilder().setUnchanged(true).build());
+  }
+}
