@@ -1,5 +1,6 @@
 package dev.mailrun.storage.rocksdb;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +9,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
+import org.rocksdb.TableProperties;
 
 /**
  * Frees the disk space of deleted keys in the background. RocksDB would wait for further writes to
@@ -101,23 +102,15 @@ final class RangeCompactor {
     executor.close();
   }
 
-  private void compactDeletions(ColumnFamilyHandle family, boolean isUrgent)
-      throws RocksDBException {
+  void compactDeletions(ColumnFamilyHandle family, boolean isUrgent) throws RocksDBException {
     long tableBytes = database.getLongProperty(family, "rocksdb.live-sst-files-size");
     long blobBytes = database.getLongProperty(family, "rocksdb.live-blob-file-size");
     if (!isUrgent && tableBytes + blobBytes < MIN_RECLAIMED_BYTES) {
       return;
     }
-    long entryCount = 0;
-    long deletionCount = 0;
-    for (LevelMetaData level : database.getColumnFamilyMetaData(family).levels()) {
-      for (SstFileMetaData file : level.files()) {
-        entryCount += file.numEntries();
-        deletionCount += file.numDeletions();
-      }
-    }
+    Counts counts = countEntries(family);
     double maxFraction =
-        tableBytes + blobBytes > entryCount * RocksOptions.MIN_BLOB_BYTES
+        tableBytes + blobBytes > counts.entryCount * RocksOptions.MIN_BLOB_BYTES
             ? MAX_BLOB_DELETION_FRACTION
             : MAX_DELETION_FRACTION;
     // The indexes are compacted in one step.
@@ -125,13 +118,35 @@ final class RangeCompactor {
         family.getID() == ColumnFamilies.INDEXES
             ? tableBytes
             : Math.min(tableBytes, RocksOptions.MAX_COMPACTION_BYTES);
-    if (deletionCount > (isUrgent ? 0 : maxFraction * entryCount)
+    if (counts.deletionCount > (isUrgent ? 0 : maxFraction * counts.entryCount)
         && temporaryBytes < freeBytes.getAsLong()) {
       if (hasOldestSnapshotChanged(family)) {
         database.compactRange(family, null, null, options.rangeCompaction);
       }
       requestFlush.run();
     }
+  }
+
+  private record Counts(long entryCount, long deletionCount) {}
+
+  /**
+   * RocksDB loads the counts of only 20 files for each flush, from level 0 down, and reports 0 for
+   * the others. After a start, a few deletions would then cause a rewrite of the whole family.
+   */
+  private Counts countEntries(ColumnFamilyHandle family) throws RocksDBException {
+    List<SstFileMetaData> files =
+        database.getColumnFamilyMetaData(family).levels().stream()
+            .flatMap(level -> level.files().stream())
+            .toList();
+    if (files.stream().allMatch(file -> file.numEntries() > 0)) {
+      return new Counts(
+          files.stream().mapToLong(SstFileMetaData::numEntries).sum(),
+          files.stream().mapToLong(SstFileMetaData::numDeletions).sum());
+    }
+    Collection<TableProperties> tables = database.getPropertiesOfAllTables(family).values();
+    return new Counts(
+        tables.stream().mapToLong(TableProperties::getNumEntries).sum(),
+        tables.stream().mapToLong(TableProperties::getNumDeletions).sum());
   }
 
   /** A snapshot keeps later deletions, so a second compaction during it would be wasted. */
