@@ -50,5 +50,11 @@ public final class Limits {
   /** A run outlives an acknowledgement by this time, or by the run retention if that is shorter. */
   public static final long ACKNOWLEDGEMENT_RETENTION_MILLIS = 60_000;
 
+  /**
+   * The shortest run retention. A client's attempt stays valid for half of the retention, but at
+   * least for half of this, and must expire before its run can be purged and its ID reused.
+   */
+  public static final long MIN_RUN_RETENTION_MILLIS = 2_000;
+
   private Limits() {}
 }

@@ -89,6 +89,7 @@ class ServerSettingsTest {
         "run-retention = 30 | '30' is not a duration",
         "run-retention = 999999999d | is too large",
         "run-retention = 0s | must be positive",
+        "run-retention = 1999ms | must be at least 2000 ms",
         "history-retention = 90d | must not exceed --run-retention",
         "block-cache = 1GB | '1GB' is not a size",
         "http-max-connections = 0 | at least 1 connection",

@@ -7,48 +7,23 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /** {@code mailrun cluster settings}. */
 @Command(name = "settings", description = "Show or change the retention periods and the quota.")
 final class ClusterSettingsCommand extends ClientCommand {
   static final ApiRequest CHANGE = ApiRequest.of("POST", "v1", "cluster", "settings");
 
-  private final ObjectNode changes = ApiClient.createObject();
-
-  @Option(
-      names = "--run-retention",
-      paramLabel = "DURATION",
-      description = "How long a closed run's status and reference IDs are kept.")
-  void setRunRetention(Duration retention) {
-    changes.put("runRetentionMs", retention.toMillis());
-  }
-
-  @Option(
-      names = "--history-retention",
-      paramLabel = "DURATION",
-      description = "How long a closed run's history and read payloads are kept.")
-  void setHistoryRetention(Duration retention) {
-    changes.put("historyRetentionMs", retention.toMillis());
-  }
-
-  @Option(
-      names = "--run-quota",
-      paramLabel = "SIZE",
-      converter = Units.SizeConverter.class,
-      description = "The size at which a run refuses further events.")
-  void setRunQuota(long byteCount) {
-    changes.put("runQuotaBytes", byteCount);
-  }
+  @Mixin private SettingsOptions options = new SettingsOptions();
 
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    ObjectNode changes = options.values;
     JsonNode status =
         client.call(
             changes.isEmpty() ? ApiRequest.of("GET", "v1", "cluster") : CHANGE.withJson(changes));
     if (!status.has("settings")) {
-      throw new ApiException(
-          "failed_precondition", "Each node uses its own settings until every node is upgraded");
+      throw new ApiException("failed_precondition", "Not every node has reported its settings yet");
     }
     return status.get("settings");
   }

@@ -10,11 +10,15 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mailrun restore}. Every request is idempotent, so the command can be run again. */
-@Command(description = "Load a backup into a cluster formed by 'cluster init --for-restore'.")
+@Command(
+    description = "Load a backup into a cluster formed by 'cluster init --for-restore'.",
+    footer =
+        "%nOnly a backup of 0.1.0 takes the retention, quota and key options, and it needs all four.")
 public final class RestoreCommand extends ClientCommand {
   /** The rows of this many chunks are fewer than the commands that one node admits. */
   private static final int CONCURRENT_UPLOADS = 3;
@@ -35,12 +39,21 @@ public final class RestoreCommand extends ClientCommand {
   @Option(names = "--verify-only", description = "Check the file, and contact no cluster.")
   private boolean verifyOnly;
 
+  @Mixin private SettingsOptions sourceSettings = new SettingsOptions();
+
+  @Option(
+      names = "--accept-new-keys",
+      description =
+          "Accept that steps of children started after the backup get new idempotency keys.")
+  private boolean acceptsNewKeys;
+
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     JsonNode manifest = BackupFile.verifyFile(file);
     if (verifyOnly) {
       return manifest;
     }
+    JsonNode backupSettings = selectBackupSettings(manifest);
     JsonNode cluster = callWithRetry(client, ApiRequest.of("GET", "v1", "cluster"));
     if (!cluster.has("settings")) {
       throw new ApiException(
@@ -49,13 +62,9 @@ public final class RestoreCommand extends ClientCommand {
     }
     // The settings are raised before any partition finishes, and are the operator's afterwards.
     if (!beginRestore(client, manifest)) {
-      raiseSettings(client, cluster.path("settings"), manifest.path("settings"));
+      raiseSettings(client, cluster.path("settings"), backupSettings);
     }
-    if (manifest.path("settings").isEmpty()) {
-      printNotice(
-          "A backup of state machine version 1 has no settings. This cluster's retention and quota"
-              + " apply; compare them with the source's in 'mailrun cluster settings'.");
-    }
+
     printNotice(
         "Loading "
             + manifest.path("runCount")
@@ -74,6 +83,31 @@ public final class RestoreCommand extends ClientCommand {
   void printText(JsonNode manifest, PrintWriter output) {
     BackupCommand.MANIFEST_COLUMNS.printRecord(output, manifest);
     output.println(verifyOnly ? "The backup is complete." : NEXT_STEPS);
+  }
+
+  /**
+   * Returns the settings of the backup's cluster. A backup of 0.1.0 holds neither those nor the
+   * keys of later children, and a guess would purge reference IDs early or repeat a step unnoticed.
+   */
+  private JsonNode selectBackupSettings(JsonNode manifest) throws ApiException {
+    JsonNode stored = manifest.path("settings");
+    if (!stored.isEmpty()) {
+      if (!sourceSettings.values.isEmpty() || acceptsNewKeys) {
+        throw new ApiException(
+            "invalid_argument",
+            "This backup holds its settings and keys, so it takes none of --run-retention,"
+                + " --history-retention, --run-quota and --accept-new-keys");
+      }
+      return stored;
+    }
+    if (!sourceSettings.hasAllValues() || !acceptsNewKeys) {
+      throw new ApiException(
+          "invalid_argument",
+          "A backup of 0.1.0 holds no settings, so give the --run-retention, --history-retention"
+              + " and --run-quota of its cluster. Add --accept-new-keys too: if a restored run"
+              + " starts a child again, that child's steps get new idempotency keys");
+    }
+    return sourceSettings.values;
   }
 
   /**

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.mailrun.cli.common.Units;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.server.NodeConfig;
@@ -126,6 +127,11 @@ final class ServerOptions {
     if (historyRetention.isZero() || runRetention.isZero() || runQuotaBytes == 0) {
       throw new IllegalArgumentException(
           "--run-retention, --history-retention and --run-quota must be positive");
+    }
+    if (runRetention.toMillis() < Limits.MIN_RUN_RETENTION_MILLIS) {
+      throw new IllegalArgumentException(
+          "--run-retention must be at least %d ms, or a delayed request could reach a later run with the same ID"
+              .formatted(Limits.MIN_RUN_RETENTION_MILLIS));
     }
     if (historyRetention.compareTo(runRetention) > 0
         && historyRetention.toMillis() != POLICY.getHistoryRetentionMs()) {

@@ -3,6 +3,8 @@ package dev.mailrun.cli.compatibility;
 import static dev.mailrun.cli.compatibility.Fixture.OPEN_ORDER_ID;
 import static dev.mailrun.cli.compatibility.FixtureWorkflows.AMOUNT;
 import static dev.mailrun.cli.compatibility.FixtureWorkflows.PAYMENT;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -16,6 +18,7 @@ import dev.mailrun.cli.compatibility.FixtureWorkflows.OrderResult;
 import dev.mailrun.cli.process.ForkCommand;
 import dev.mailrun.cluster.wire.MembershipRecord;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.sdk.DeadLetterInfo;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
@@ -24,20 +27,30 @@ import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.testkit.HistoryReplayer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** This release must open, answer for and continue whatever an earlier one has stored. */
 final class CompatibilityTest {
   private static final String FIXTURES = "dev.mailrun.cli.compatibility.Fixture#listAll";
+
+  private static final List<String> SOURCE_OPTIONS =
+      List.of(
+          "--run-retention=" + Fixture.CENTURY.toDays() + "d",
+          "--history-retention=20d",
+          "--run-quota=3GiB",
+          "--accept-new-keys");
 
   private TestHttp http;
   private MailrunClient client;
@@ -81,7 +94,8 @@ final class CompatibilityTest {
     fixture.extractArchive(directory);
     try (TestCluster cluster = Fixture.startCluster(directory.resolve("restored"))) {
       TestInstallation.Result restore =
-          cluster.runCommand("restore", fixture.getBackup().toString());
+          restoreBackup(
+              cluster, fixture, fixture.release().equals("0.1.0") ? SOURCE_OPTIONS : List.of());
       assertThat(restore.exitCode()).as(restore.error()).isZero();
       assertThat(cluster.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
       checkStoredRuns(cluster, directory);
@@ -89,17 +103,46 @@ final class CompatibilityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backup of 0.1.0 does not hold the retention of its cluster",
-      withExceptions = AssertionError.class)
-  void restoreOfTheFirstReleaseKeepsItsRetention(@TempDir Path directory) throws Exception {
+  void backupOf010NeedsItsSettingsAndAcceptanceOfNewKeys(@TempDir Path directory) throws Exception {
+    var fixture = new Fixture("0.1.0");
     try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
-      cluster.runCommand("restore", new Fixture("0.1.0").getBackup().toString());
+      for (String omitted : SOURCE_OPTIONS) {
+        List<String> options = SOURCE_OPTIONS.stream().filter(not(omitted::equals)).toList();
+        TestInstallation.Result refusal = restoreBackup(cluster, fixture, options);
+        assertThat(refusal.exitCode()).isNotZero();
+        assertThat(refusal.error()).contains(omitted.replaceAll("=.*", ""));
+      }
+      assertThat(restoreBackup(cluster, new Fixture("0.2.0"), SOURCE_OPTIONS).error())
+          .contains("holds its settings");
+      assertThat(cluster.getHttp(0).get("/v1/runs/long").status()).isEqualTo(404);
+
+      assertThat(restoreBackup(cluster, fixture, SOURCE_OPTIONS).exitCode()).isZero();
 
       JsonNode settings = cluster.getHttp(0).get("/v1/cluster").json().required("settings");
       assertThat(settings.required("runRetentionMs").asLong())
           .isEqualTo(Fixture.CENTURY.toMillis());
+      assertThat(settings.required("historyRetentionMs").asLong()).isEqualTo(DAYS.toMillis(20));
+      assertThat(settings.required("runQuotaBytes").asLong()).isEqualTo(3L << 30);
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void forkFromBeforeVersion3NeedsAcceptanceOfDataLoss(Fixture fixture, @TempDir Path directory)
+      throws Exception {
+    fixture.extractArchive(directory);
+    Path nodeDirectory = Fixture.getClusterDirectory(directory).resolve("node1");
+    var errors = new StringWriter();
+
+    int exitCode =
+        new CommandLine(new ForkCommand())
+            .setErr(new PrintWriter(errors))
+            .execute("drill", "--data-dir=" + nodeDirectory, "--nodes=1=127.0.0.1:7100");
+
+    boolean isVerifiable = fixture.release().compareTo("0.3.0") >= 0;
+    assertThat(exitCode == 0).isEqualTo(isVerifiable);
+    assertThat(errors.toString().contains("--accept-data-loss")).isEqualTo(!isVerifiable);
+    assertThat(readMap(nodeDirectory).getClusterId().equals("fork-drill")).isEqualTo(isVerifiable);
   }
 
   /** The descendants of a run get other idempotency keys if its partition passes version 2. */
@@ -111,14 +154,28 @@ final class CompatibilityTest {
 
     int exitCode =
         new CommandLine(new ForkCommand())
-            .execute("drill", "--data-dir=" + nodeDirectory, "--nodes=1=127.0.0.1:7100");
+            .execute(
+                "drill",
+                "--data-dir=" + nodeDirectory,
+                "--nodes=1=127.0.0.1:7100",
+                "--accept-data-loss");
 
     assertThat(exitCode).isZero();
+    assertThat(readMap(nodeDirectory).getStateMachineVersion())
+        .isEqualTo(PartitionEngine.STATE_MACHINE_VERSION);
+  }
+
+  private static ClusterMap readMap(Path nodeDirectory) throws IOException {
     try (DataDirectory data = DataDirectory.open(new FileSystemDisk(nodeDirectory))) {
-      assertThat(
-              MembershipRecord.parseFrom(data.read("membership")).getMap().getStateMachineVersion())
-          .isEqualTo(PartitionEngine.STATE_MACHINE_VERSION);
+      return MembershipRecord.parseFrom(data.read("membership")).getMap();
     }
+  }
+
+  private static TestInstallation.Result restoreBackup(
+      TestCluster cluster, Fixture fixture, List<String> options) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of("restore", fixture.getBackup().toString()));
+    arguments.addAll(options);
+    return cluster.runCommand(arguments.toArray(String[]::new));
   }
 
   private void checkStoredRuns(TestCluster cluster, Path archiveDirectory) throws Exception {

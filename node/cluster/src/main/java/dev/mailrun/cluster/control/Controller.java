@@ -190,6 +190,7 @@ final class Controller {
     next = MapEdits.raiseStateMachineVersion(next, environment.random());
     next = SettingsEdits.applyReports(next, observations.reportsByGroupId().values());
     next = SettingsEdits.initializeSettings(next);
+    next = SettingsEdits.raiseRunRetention(next);
     applicantsByName.clear();
     if (settledVersion == map.getVersion()
         && next.equals(map)

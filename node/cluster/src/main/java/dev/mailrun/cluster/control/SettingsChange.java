@@ -12,6 +12,7 @@ import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.StatusRequest;
 import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.transport.EventLoop;
 import java.util.function.Consumer;
 
@@ -40,6 +41,14 @@ final class SettingsChange {
   }
 
   void start(ClusterSettings changes) {
+    long retentionMillis = changes.getRunRetentionMs();
+    if (retentionMillis != 0 && retentionMillis < Limits.MIN_RUN_RETENTION_MILLIS) {
+      reportError(
+          AdminError.Code.INVALID_ARGUMENT,
+          "The run retention of %d ms is below the minimum of %d ms"
+              .formatted(retentionMillis, Limits.MIN_RUN_RETENTION_MILLIS));
+      return;
+    }
     controller.execute(STATUS, response -> commitChanges(changes, response.getStatus()));
   }
 

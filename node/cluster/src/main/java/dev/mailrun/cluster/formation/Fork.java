@@ -38,6 +38,9 @@ public record Fork(
   /** No cluster that init has formed has such an ID. */
   private static final String CLUSTER_ID_PREFIX = "fork-";
 
+  /** From this state machine version, a delivery records the log position of its other side. */
+  private static final int MIN_VERIFIABLE_VERSION = 3;
+
   public Fork {
     if (!name.matches("[A-Za-z0-9_.-]{1,64}")) {
       throw new IllegalArgumentException(
@@ -84,6 +87,13 @@ public record Fork(
     }
     Map<Integer, NodeAddresses> addressesByNodeId = resolveNodes(topology);
     if (!map.getClusterId().equals(getClusterId())) {
+      if (map.getStateMachineVersion() < MIN_VERIFIABLE_VERSION && !acceptsDataLoss) {
+        throw new IllegalArgumentException(
+            ("%s is a copy of 0.1.0 or 0.2.0, whose logs cannot show whether copies of different"
+                    + " ages have lost deliveries between runs. Add --accept-data-loss for every"
+                    + " directory; copies that were taken while all nodes were stopped lose nothing")
+                .formatted(directory.getDisk()));
+      }
       map = MapForks.replaceIdentity(map, getClusterId(), addressesByNodeId);
       List<Integer> liveNodeIds =
           addressesByNodeId.keySet().stream()

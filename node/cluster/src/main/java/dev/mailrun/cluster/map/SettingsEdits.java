@@ -4,6 +4,7 @@ import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.SettingsReport;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
 import java.util.Collection;
@@ -93,6 +94,20 @@ public final class SettingsEdits {
             .setRunQuotaBytes(findMaximum(map, ClusterSettings::getRunQuotaBytes))
             .build();
     return isInitialized(initial) ? changeSettings(map, initial) : map;
+  }
+
+  /**
+   * Raises a run retention that a release before 0.4.0 has accepted to the minimum. A server cannot
+   * be configured with less, so only the embedded clusters of the warm-up and the simulator keep
+   * less.
+   */
+  public static ClusterMap raiseRunRetention(ClusterMap map) {
+    long minMillis =
+        Math.min(
+            Limits.MIN_RUN_RETENTION_MILLIS, findMaximum(map, ClusterSettings::getRunRetentionMs));
+    return isInitialized(map.getSettings()) && map.getSettings().getRunRetentionMs() < minMillis
+        ? changeSettings(map, ClusterSettings.newBuilder().setRunRetentionMs(minMillis).build())
+        : map;
   }
 
   /**

@@ -1109,7 +1109,7 @@ components:
     ClusterSettings:
       type: object
       properties:
-        runRetentionMs: {type: integer, minimum: 1}
+        runRetentionMs: {type: integer, minimum: 2000}
         historyRetentionMs: {type: integer, minimum: 1}
         runQuotaBytes: {type: integer, minimum: 1}
     Cluster:

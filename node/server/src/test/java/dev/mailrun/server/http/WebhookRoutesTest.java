@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The signatures were computed with {@code openssl dgst -sha256 -hmac}. */
 class WebhookRoutesTest {
@@ -45,25 +44,24 @@ class WebhookRoutesTest {
 
   @TempDir Path directory;
 
+  /** The signature covers no header, so a replayed request equals a second event with its body. */
   @Test
-  @ExpectedToFail("journal/bugs/k10-unsigned-reference-header.md")
-  void capturedRequestWithAnotherReferenceHeaderIsADuplicate() throws Exception {
-    assertThat(sendEqualBodies().stream().distinct()).hasSize(1);
-  }
-
-  /** These requests are those of the previous test, so no node can pass both. */
-  @Test
-  void distinctEventsWithEqualBodiesAreBothStored() throws Exception {
-    assertThat(sendEqualBodies()).containsExactly("1", "2");
+  void unsignedReferenceHeaderAloneDecidesWhetherEqualBodiesAreDuplicates() throws Exception {
+    assertThat(sendEqualBodies("2")).containsExactly("1", "2");
+    assertThat(sendEqualBodies("1")).containsExactly("1", "1");
   }
 
   /** Returns the reference IDs that the node has submitted. */
-  private List<String> sendEqualBodies() throws Exception {
+  private List<String> sendEqualBodies(String secondReferenceId) throws Exception {
     String settings = SETTINGS.replace("reference-pointer = /id", "reference-header = X-Delivery");
     NodeSecurity security = NodeSecurity.NONE.withWebhooks(load(settings));
     try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
       harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX, "X-Delivery: 1");
-      harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX, "X-Delivery: 2");
+      harness.request(
+          "POST /v1/webhooks/shop",
+          BODY,
+          "X-Signature: " + HEX,
+          "X-Delivery: " + secondReferenceId);
       return harness.commands.stream().map(command -> command.getSend().getReferenceId()).toList();
     }
   }

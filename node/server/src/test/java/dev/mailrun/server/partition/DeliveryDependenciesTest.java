@@ -10,7 +10,6 @@ import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.QueryResult;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveryDependenciesTest {
   @Test
@@ -27,17 +26,6 @@ class DeliveryDependenciesTest {
     dependencies.beginEntry(header, policy.setStateMachineVersion(3).build(), 2);
 
     assertThat(dependencies.isUnverified(policy.build())).isFalse();
-  }
-
-  @Test
-  void forkMustVerifyADelivery() {
-    assertForkNeedsVerification(3);
-  }
-
-  @Test
-  @ExpectedToFail("Before state machine version 3, an answer has no log position")
-  void forkMustVerifyADeliveryOfVersion2() {
-    assertForkNeedsVerification(2);
   }
 
   /** Otherwise a fork could have a send that is bound to a run which it lacks. */
@@ -57,8 +45,10 @@ class DeliveryDependenciesTest {
     assertThat(sender.findDependency(0)).isEqualTo(Map.entry(7, 1_000L));
   }
 
-  private static void assertForkNeedsVerification(int deliveryVersion) {
-    var policy = PartitionPolicy.newBuilder().setStateMachineVersion(deliveryVersion);
+  @Test
+  void forkMustVerifyADelivery() {
+    var policy = PartitionPolicy.newBuilder().setStateMachineVersion(3);
+
     var receiver = new DeliveryDependencies(ByteString.EMPTY);
     var sender = new DeliveryDependencies(ByteString.EMPTY);
     receiver.beginEntry(CommandBatch.getDefaultInstance(), policy.build(), 1);
@@ -66,7 +56,7 @@ class DeliveryDependenciesTest {
     sender.beginEntry(CommandBatch.getDefaultInstance(), policy.build(), 2);
     sender.recordCompletion(CompleteDelivery.newBuilder().setResult(answer).build());
 
-    policy.setStateMachineVersion(3).setSettingsRevision(1L << 32);
+    policy.setSettingsRevision(1L << 32);
     assertThat(sender.isUnverified(policy.build())).isTrue();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import java.util.OptionalLong;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Operation extends TimerQueue.Timer implements NodeConnection.ResponseHandler {
   /** With a shorter validity, ordinary latency would make every attempt expire. */
-  private static final long MIN_VALIDITY_MILLIS = 1_000;
 
   /** Half of a retention period is the margin for clock error and for queues in a node. */
   private static final int RETENTION_DIVISOR = 2;
+
+  private static final long MIN_VALIDITY_MILLIS =
+      Limits.MIN_RUN_RETENTION_MILLIS / RETENTION_DIVISOR;
 
   final Call call;
   final int slot;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -19,7 +20,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first attempt of a command with a timeout of one hour is lost, and may arrive later. */
 class AttemptExpiryTest {
@@ -70,11 +70,12 @@ class AttemptExpiryTest {
   }
 
   @Test
-  @ExpectedToFail("An attempt is valid for at least one second")
-  void lostAttemptExpiresWithinARetentionBelowOneSecond() {
+  void lostAttemptExpiresWithinTheShortestRetention() {
     newLeader.answerWith(RESULT_CODE_OK);
 
-    assertExpiresWithin(submitWithLostAttempt(Command.KindCase.TERMINATE, 500), 500);
+    long retentionMillis = Limits.MIN_RUN_RETENTION_MILLIS;
+    assertExpiresWithin(
+        submitWithLostAttempt(Command.KindCase.TERMINATE, retentionMillis), retentionMillis);
   }
 
   @Test
