@@ -1,18 +1,9 @@
 package dev.mailrun.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.mailrun.cli.dev.ChildProcess;
-import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.store.ValuePatch;
-import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.protocol.Slots;
-import dev.mailrun.storage.StateStore;
-import dev.mailrun.storage.StoreSettings;
 import dev.mailrun.storage.recordlog.RecordLogStore;
-import dev.mailrun.storage.rocksdb.RocksStateStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,21 +68,6 @@ class CorruptStoreTest {
       Path movedStore = listFiles(dataDirectory, "store.corrupt-").getFirst();
       assertThat(movedStore.resolve(payloadFile.getFileName())).isRegularFile();
       assertThat(dataDirectory.resolve("store/CORRUPT")).doesNotExist();
-    }
-  }
-
-  @Test
-  void haltsOnAPatchOfAnotherRecord(@TempDir Path directory) throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {
-      TestHttp http = cluster.getHttp(0);
-      ChildProcess node = cluster.getNode(0);
-      http.startWaits("other-run", "{'name': 'a'}");
-      Path store = stopFirstNode(cluster).resolve("store");
-      writeMismatchedPatch(store, "run");
-
-      restartAndWaitForHalt(node, http);
-
-      assertThat(store.resolve("CORRUPT")).content().contains("does not match");
     }
   }
 
@@ -183,21 +159,6 @@ class CorruptStoreTest {
     cluster.getNode(0).requestStop();
     cluster.getNode(0).awaitStop(TestCluster.TIMEOUT);
     return cluster.getLayout().getDataDirectory(0);
-  }
-
-  private static void writeMismatchedPatch(Path directory, String runId) {
-    byte[] key =
-        ByteString.copyFrom(Slots.encodeKeyPrefix(Slots.computeSlot(runId)))
-            .concat(ByteString.copyFromUtf8(runId))
-            .toByteArray();
-    var patch = new ValuePatch.Builder(new byte[16]);
-    patch.addCopy(0, 0, 16);
-    var batch = new WriteBatch();
-    batch.put(Table.RUNS, key, "another record".repeat(2).getBytes(UTF_8));
-    batch.patch(key, patch.build());
-    try (StateStore store = RocksStateStore.open(directory, StoreSettings.DEFAULT)) {
-      store.write(batch);
-    }
   }
 
   /** Returns a payload that is too large for the record log. */

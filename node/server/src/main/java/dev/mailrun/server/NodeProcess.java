@@ -152,14 +152,7 @@ public final class NodeProcess implements AutoCloseable {
                 storage,
                 registry,
                 this::halt));
-    newNode
-        .getClusterMember()
-        .addMapListener(
-            map -> {
-              if (map.getStateMachineVersion() >= 3) {
-                storeDirectory.allowRecordLog();
-              }
-            });
+
     newNode.setCpuLoadMeter(new CpuLoadMeter()::pollLoadPercent);
     newNode.setWarmingUp(settings.warmUp().isPositive());
     newNode.start(

@@ -1,5 +1,6 @@
 package dev.mailrun.server;
 
+import dev.mailrun.migration.store.StoreMigration;
 import dev.mailrun.storage.StoreSettings;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.recordlog.RecordLogStore;
@@ -21,8 +22,6 @@ final class StoreDirectory {
   /** It is inside the store's directory, so that one rename removes both. */
   private final Path corruptionMarker;
 
-  private volatile boolean recordLogAllowed;
-
   StoreDirectory(Path dataDirectory) {
     this.directory = dataDirectory.resolve("store");
     this.corruptionMarker = directory.resolve("CORRUPT");
@@ -43,12 +42,8 @@ final class StoreDirectory {
   }
 
   private RecordLogStore openFiles(StoreSettings settings) {
-    return RecordLogStore.openOnRocksDb(directory, settings, () -> recordLogAllowed);
-  }
-
-  /** Lets the store start a record log. Until then, the node can be rolled back. */
-  void allowRecordLog() {
-    recordLogAllowed = true;
+    StoreMigration.migrateStore(directory, settings);
+    return RecordLogStore.openOnRocksDb(directory, settings);
   }
 
   /** Makes the next start replace the store, if {@code failure} reports damaged data. */

@@ -46,7 +46,7 @@ public final class MemoryStateStore implements StateStore {
     MemoryTree tree = versions.getLast().tree;
     for (WriteBatch.Mutation mutation : batch.getMutations()) {
       byte[] key = StoreKeys.encodeKey(mutation.table(), mutation.key());
-      byte[] value = mutation.computeValue(new Version(tree));
+      byte[] value = mutation.value();
       tree =
           value == null
               ? MemoryTree.removeRange(tree, key, getSuccessor(key))

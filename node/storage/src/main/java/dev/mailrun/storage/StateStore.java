@@ -42,6 +42,7 @@ public interface StateStore extends KeyValueReader, AutoCloseable {
   /** Returns a view of the current contents. */
   Snapshot openSnapshot();
 
+  /** Returns the share of the store's files, with their garbage, that {@code slots} take. */
   long estimateSizeBytes(SlotRange slots);
 
   /** Starts to free the disk space of all flushed deletions in the background, at any cost. */

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.store.ValuePatch;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -69,13 +67,6 @@ public abstract class StateStoreContract {
     return bytes;
   }
 
-  public static byte[] createAppendingPatch(byte[] base, byte[] suffix) {
-    byte[] result = ByteBuffer.allocate(base.length + suffix.length).put(base).put(suffix).array();
-    var patch = new ValuePatch.Builder(result);
-    patch.addCopy(0, 0, base.length);
-    return patch.build();
-  }
-
   private void writeRandomBatch(StateStore store, Map<Table, NavigableMap<String, String>> model) {
     WriteBatch batch = new WriteBatch();
     for (int count = random.nextInt(200); count > 0; count--) {
@@ -84,11 +75,7 @@ public abstract class StateStoreContract {
       if (random.nextInt(3) == 0) {
         batch.delete(table, HEX.parseHex(key));
         model.get(table).remove(key);
-      } else if (model.get(WriteBatch.PATCHED_TABLE).containsKey(key) && random.nextBoolean()) {
-        String base = model.get(WriteBatch.PATCHED_TABLE).get(key);
-        byte[] suffix = createBytes(random.nextInt(200));
-        batch.patch(HEX.parseHex(key), createAppendingPatch(HEX.parseHex(base), suffix));
-        model.get(WriteBatch.PATCHED_TABLE).put(key, base + HEX.formatHex(suffix));
+
       } else {
         byte[] value = createBytes((1 << random.nextInt(random.nextInt(50) == 0 ? 17 : 9)) - 1);
         batch.put(table, HEX.parseHex(key), value);

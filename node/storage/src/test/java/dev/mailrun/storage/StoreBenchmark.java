@@ -82,7 +82,7 @@ final class StoreBenchmark {
   }
 
   private static StateStore openStore(Path directory) {
-    return RecordLogStore.openOnRocksDb(directory, StoreSettings.DEFAULT, () -> true);
+    return RecordLogStore.openOnRocksDb(directory, StoreSettings.DEFAULT);
   }
 
   private void startRun(long run) {

@@ -15,7 +15,7 @@ public final class SortedMapStore implements KeyValueReader {
 
   public void write(WriteBatch batch) {
     for (WriteBatch.Mutation mutation : batch.getMutations()) {
-      byte[] value = mutation.computeValue(this);
+      byte[] value = mutation.value();
       if (value == null) {
         getEntries(mutation.table()).remove(mutation.key());
       } else {

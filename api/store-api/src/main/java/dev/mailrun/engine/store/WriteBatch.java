@@ -8,23 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Mutations that a store applies atomically and in order. The batch keeps the arrays. */
 public final class WriteBatch {
-  /** The only table whose values can be patched. */
-  public static final Table PATCHED_TABLE = Table.RUNS;
 
   private static final int SORT_PREFIX_BYTES = 3;
   private static final Comparator<Mutation> KEY_ORDER =
       (first, second) -> Arrays.compareUnsigned(first.key(), second.key());
 
-  /** A put, a {@link ValuePatch}, or a delete if {@code value} is null. */
+  /** A put, or a delete if {@code value} is null. */
   @SuppressWarnings("ArrayRecordComponent") // Copies would double the cost of a checkpoint.
-  public record Mutation(Table table, byte[] key, byte @Nullable [] value, boolean isPatch) {
-    /** Returns the key's value after this mutation, for a store that holds whole values. */
-    public byte @Nullable [] computeValue(KeyValueReader store) {
-      return isPatch && value != null
-          ? ValuePatch.applyToStored(store.get(table, key), value)
-          : value;
-    }
-  }
+  public record Mutation(Table table, byte[] key, byte @Nullable [] value) {}
 
   private final List<Mutation> mutations = new ArrayList<>();
   private long sizeBytes;
@@ -32,16 +23,11 @@ public final class WriteBatch {
   private boolean fromScan;
 
   public void put(Table table, byte[] key, byte[] value) {
-    add(new Mutation(table, key, value, false));
-  }
-
-  /** Changes a value of {@link #PATCHED_TABLE}, which must be the base of {@code patch}. */
-  public void patch(byte[] key, byte[] patch) {
-    add(new Mutation(PATCHED_TABLE, key, patch, true));
+    add(new Mutation(table, key, value));
   }
 
   public void delete(Table table, byte[] key) {
-    add(new Mutation(table, key, null, false));
+    add(new Mutation(table, key, null));
   }
 
   public void add(Mutation mutation) {
@@ -74,9 +60,9 @@ public final class WriteBatch {
     for (int index = 0; index < mutations.size(); index++) {
       Mutation mutation = mutations.get(index);
       byte[] record = mutation.value();
-      if (mutation.table() == Table.RUNS && record != null && !mutation.isPatch()) {
+      if (mutation.table() == Table.RUNS && record != null) {
         byte[] value = RecordCompression.compressRecord(record);
-        mutations.set(index, new Mutation(Table.RUNS, mutation.key(), value, false));
+        mutations.set(index, new Mutation(Table.RUNS, mutation.key(), value));
         sizeBytes += value.length - record.length;
       }
     }

@@ -43,7 +43,7 @@ public final class WriteBuffer {
 
   /** Buffers a put, or a delete if {@code value} is null. */
   void write(Table table, byte[] key, byte @Nullable [] value) {
-    var mutation = new WriteBatch.Mutation(table, key, value, false);
+    var mutation = new WriteBatch.Mutation(table, key, value);
     WriteBatch.Mutation replaced = dirty.put(new ItemKey(table, key), mutation);
     dirtyBytes += estimateBytes(mutation) - (replaced == null ? 0 : estimateBytes(replaced));
   }

@@ -25,7 +25,7 @@ final class DigestStore implements KeyValueReader {
 
   void write(WriteBatch batch) {
     for (WriteBatch.Mutation mutation : batch.getMutations()) {
-      byte[] value = mutation.computeValue(this);
+      byte[] value = mutation.value();
       Map<byte[], byte[]> rows = getRows(mutation.table());
       byte[] previous =
           value == null ? rows.remove(mutation.key()) : rows.put(mutation.key(), value);

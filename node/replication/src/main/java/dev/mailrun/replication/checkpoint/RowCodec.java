@@ -82,10 +82,7 @@ public final class RowCodec {
         + CodedOutputStream.computeByteArraySize(Row.KEY_FIELD_NUMBER, mutation.key())
         + (value == null
             ? 0
-            : CodedOutputStream.computeByteArraySize(Row.VALUE_FIELD_NUMBER, value))
-        + (mutation.isPatch()
-            ? CodedOutputStream.computeBoolSize(Row.IS_PATCH_FIELD_NUMBER, true)
-            : 0);
+            : CodedOutputStream.computeByteArraySize(Row.VALUE_FIELD_NUMBER, value));
   }
 
   private static void writeRow(Mutation mutation, CodedOutputStream output) throws IOException {
@@ -97,29 +94,25 @@ public final class RowCodec {
     if (value != null) {
       output.writeByteArray(Row.VALUE_FIELD_NUMBER, value);
     }
-    if (mutation.isPatch()) {
-      output.writeBool(Row.IS_PATCH_FIELD_NUMBER, true);
-    }
   }
 
   private static void readRow(CodedInputStream input, WriteBatch batch) throws IOException {
     int formatId = 0;
     byte[] key = NO_KEY;
     byte[] value = null;
-    boolean isPatch = false;
+
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (WireFormat.getTagFieldNumber(tag)) {
         case Row.TABLE_FORMAT_ID_FIELD_NUMBER -> formatId = input.readInt32();
         case Row.KEY_FIELD_NUMBER -> key = input.readByteArray();
         case Row.VALUE_FIELD_NUMBER -> value = input.readByteArray();
-        case Row.IS_PATCH_FIELD_NUMBER -> isPatch = input.readBool();
+
         default -> throw new IllegalStateException("a row has unsupported tag " + tag);
       }
     }
     if (value == null) {
       batch.delete(findTable(formatId), key);
-    } else if (isPatch) {
-      batch.patch(key, value);
+
     } else {
       batch.put(findTable(formatId), key, value);
     }

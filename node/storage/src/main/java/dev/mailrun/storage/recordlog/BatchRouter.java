@@ -2,11 +2,9 @@ package dev.mailrun.storage.recordlog;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.store.ValuePatch;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.storage.StateStore;
-import dev.mailrun.storage.disk.CorruptionException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,8 +85,7 @@ final class BatchRouter {
     for (Mutation mutation : batch.getMutations()) {
       byte[] logKey = LogKeys.encodeKey(mutation.table(), mutation.key());
       if (logKey != null) {
-        recordMutations.add(
-            new Mutation(mutation.table(), logKey, mutation.value(), mutation.isPatch()));
+        recordMutations.add(new Mutation(mutation.table(), logKey, mutation.value()));
       } else {
         otherMutations.add(mutation);
       }
@@ -106,19 +103,10 @@ final class BatchRouter {
   /** The key of {@code mutation} is a log key. */
   private void changeRecord(Mutation mutation) {
     byte[] key = mutation.key();
-    int changeCount = changesByKey.size();
     Change change =
         changesByKey.computeIfAbsent(
             ByteBuffer.wrap(key), _ -> new Change(key, log.index.findEntry(key)));
-    byte[] value = mutation.value();
-    if (mutation.isPatch() && value != null) {
-      byte[] base = changesByKey.size() > changeCount ? store.get(Table.RUNS, key) : change.value;
-      value = base == null ? null : ValuePatch.apply(base, ByteBuffer.wrap(value));
-      if (value == null) {
-        throw new CorruptionException("a patch does not match the stored run record");
-      }
-    }
-    change.value = value;
+    change.value = mutation.value();
   }
 
   /** Applies {@code mutation} to the entry of its run, or returns false. */
@@ -182,7 +170,7 @@ final class BatchRouter {
       return;
     }
     if (value != null || change.previous == null) {
-      orderedBatch.add(new Mutation(table, key, value, false));
+      orderedBatch.add(new Mutation(table, key, value));
     }
     log.keyCodec.unpackRow(change.listingKey, key, orderedBatch);
     log.keyCodec.unpackRow(change.dueKey, key, orderedBatch);

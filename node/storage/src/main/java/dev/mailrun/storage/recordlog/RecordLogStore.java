@@ -17,7 +17,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +64,7 @@ public class RecordLogStore implements StateStore {
 
   private final StateStore ordered;
   private final RecordLogSettings settings;
-  private final BooleanSupplier tryActivate;
+
   private final RecordLog log;
   private final SegmentFiles files;
   private final BatchRouter router;
@@ -78,9 +77,10 @@ public class RecordLogStore implements StateStore {
   private final ReadWriteLock readBarrier = new ReentrantReadWriteLock();
 
   private final AtomicLong unflushedBytes = new AtomicLong();
-  private volatile boolean active;
+
   private volatile boolean cleaningDue;
   private volatile double limitUsage;
+  private volatile long totalSegmentBytes;
   private long cleaningBudgetBytes;
 
   private @Nullable RuntimeException failure;
@@ -88,31 +88,23 @@ public class RecordLogStore implements StateStore {
   /**
    * Opens a store that owns {@code ordered}.
    *
-   * @param tryActivate returns whether a new log may be used. It is called before each write until
-   *     it returns true; until then {@code ordered} alone holds everything.
    * @param random the source of a new log's salt
    */
   public RecordLogStore(
-      StateStore ordered,
-      Disk disk,
-      RecordLogSettings settings,
-      BooleanSupplier tryActivate,
-      RandomGenerator random) {
+      StateStore ordered, Disk disk, RecordLogSettings settings, RandomGenerator random) {
     this.ordered = ordered;
     this.settings = settings;
-    this.tryActivate = tryActivate;
-    LegacyRecordLog.migrateRecords(ordered, disk);
+
     log = new RecordLog(ordered, disk, settings.segmentBytes(), random);
     files = log.manifest.files;
     router = new BatchRouter(log, ordered, this, settings);
     cleaner = new RecordCleaner(log, settings);
-    active = log.manifest.isStored();
-    cleaningDue = active;
+    cleaningDue = log.manifest.isStored();
+    updateSegmentBytes();
   }
 
-  /** Opens the files of a node in {@code directory}. A new log starts once {@code isLogAllowed}. */
-  public static RecordLogStore openOnRocksDb(
-      Path directory, StoreSettings settings, BooleanSupplier isLogAllowed) {
+  /** Opens the files of a node in {@code directory}. */
+  public static RecordLogStore openOnRocksDb(Path directory, StoreSettings settings) {
     // The log gets half of the file descriptors, and needs two for a segment.
     var ordered =
         RocksStateStore.open(directory, settings.withMaxOpenFiles(settings.maxOpenFiles() / 2));
@@ -122,19 +114,10 @@ public class RecordLogStore implements StateStore {
             settings.maxOpenFiles() / 4,
             settings.recordIndexBytes(),
             MIN_ITEM_BYTES);
-    BooleanSupplier tryActivate =
-        () -> {
-          boolean isAllowed = isLogAllowed.getAsBoolean();
-          if (isAllowed) {
-            ordered.addRecordLogMarker();
-          }
-          return isAllowed;
-        };
+
     try {
       var disk = new FileSystemDisk(directory);
-      var store = new RecordLogStore(ordered, disk, logSettings, tryActivate, new SecureRandom());
-      ordered.dropLegacyLogMarker();
-      return store;
+      return new RecordLogStore(ordered, disk, logSettings, new SecureRandom());
     } catch (RuntimeException e) {
       try (ordered) {
         throw e;
@@ -146,10 +129,6 @@ public class RecordLogStore implements StateStore {
   public void write(WriteBatch batch) {
     runExclusively(
         () -> {
-          if (!activateIfAllowed()) {
-            ordered.write(batch);
-            return;
-          }
           router.routeBatch(batch);
           log.commitChanges();
           unflushedBytes.addAndGet(batch.getSizeBytes());
@@ -167,12 +146,8 @@ public class RecordLogStore implements StateStore {
   public void deleteSlots(SlotRange slots) {
     runExclusively(
         () -> {
-          if (activateIfAllowed()) {
-            log.deleteSlots(slots);
-            cleaningDue = cleaner.isDue();
-          } else {
-            ordered.deleteSlots(slots);
-          }
+          log.deleteSlots(slots);
+          cleaningDue = cleaner.isDue();
         });
   }
 
@@ -255,9 +230,14 @@ public class RecordLogStore implements StateStore {
     return log.openSnapshot();
   }
 
+  /** A segment mixes all slots, so each gets the share of the files that it has of the records. */
   @Override
   public long estimateSizeBytes(SlotRange slots) {
-    return log.index.getStoredBytes(slots) + ordered.estimateSizeBytes(slots);
+    double share =
+        (double) log.index.getStoredBytes(slots)
+            / (double) Math.max(1, log.index.getStoredBytes(SlotRange.ALL));
+    return (long) (Math.min(1, share) * (double) totalSegmentBytes)
+        + ordered.estimateSizeBytes(slots);
   }
 
   @Override
@@ -330,11 +310,9 @@ public class RecordLogStore implements StateStore {
     return Math.ceilDiv(settings.segmentBytes(), CLEANING_STEPS_PER_SEGMENT);
   }
 
-  private boolean activateIfAllowed() {
-    if (!active && tryActivate.getAsBoolean()) {
-      active = true;
-    }
-    return active;
+  private void updateSegmentBytes() {
+    totalSegmentBytes =
+        log.manifest.getSegments().stream().mapToLong(RecordSegment::getSizeBytes).sum();
   }
 
   private void runExclusively(Runnable write) {
@@ -344,6 +322,7 @@ public class RecordLogStore implements StateStore {
         throw failure;
       }
       write.run();
+      updateSegmentBytes();
     } catch (RuntimeException e) {
       failure = e;
       throw e;

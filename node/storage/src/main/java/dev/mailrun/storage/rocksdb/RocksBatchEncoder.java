@@ -3,7 +3,6 @@ package dev.mailrun.storage.rocksdb;
 import dev.mailrun.engine.store.Varints;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
-import dev.mailrun.storage.PatchChain;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -16,7 +15,6 @@ final class RocksBatchEncoder {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final byte DELETE_TAG = 0x4;
   private static final byte PUT_TAG = 0x5;
-  private static final byte MERGE_TAG = 0x6;
 
   private RocksBatchEncoder() {}
 
@@ -39,15 +37,13 @@ final class RocksBatchEncoder {
 
   private static void writeMutation(ByteBuffer buffer, Mutation mutation, int[] familyIds) {
     byte[] value = mutation.value();
-    buffer.put(value == null ? DELETE_TAG : mutation.isPatch() ? MERGE_TAG : PUT_TAG);
+    buffer.put(value == null ? DELETE_TAG : PUT_TAG);
     Varints.write(buffer, getFamilyId(mutation, familyIds));
     Varints.write(buffer, 1 + mutation.key().length);
     buffer.put((byte) mutation.table().getFormatId()).put(mutation.key());
     if (value != null) {
       Varints.write(buffer, getStoredBytes(mutation, value));
-      if (mutation.table() == WriteBatch.PATCHED_TABLE) {
-        Varints.write(buffer, PatchChain.encodeHeader(value.length, mutation.isPatch()));
-      }
+      RecordHeaders.writeHeader(buffer, mutation.table(), value);
       buffer.put(value);
     }
   }
@@ -61,9 +57,7 @@ final class RocksBatchEncoder {
   }
 
   private static int getStoredBytes(Mutation mutation, byte[] value) {
-    return mutation.table() == WriteBatch.PATCHED_TABLE
-        ? Varints.getSize(PatchChain.encodeHeader(value.length, mutation.isPatch())) + value.length
-        : value.length;
+    return RecordHeaders.getHeaderBytes(mutation.table(), value) + value.length;
   }
 
   private static int getFamilyId(Mutation mutation, int[] familyIds) {

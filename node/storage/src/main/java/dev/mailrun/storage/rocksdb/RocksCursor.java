@@ -2,9 +2,9 @@ package dev.mailrun.storage.rocksdb;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.storage.PatchChain;
 import dev.mailrun.storage.StoreKeys;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -20,6 +20,7 @@ final class RocksCursor implements KeyValueReader.Cursor {
   private static final byte[] NO_BYTES = {};
 
   private final Table table;
+  private final UnaryOperator<byte[]> decoder;
   private final List<RocksIterator> iterators;
   private final NativeGuard.Resource resource;
   private int iteratorIndex;
@@ -32,11 +33,13 @@ final class RocksCursor implements KeyValueReader.Cursor {
       List<ColumnFamilyHandle> families,
       ReadOptions baseOptions,
       Table table,
-      byte[] endKey)
+      byte[] endKey,
+      UnaryOperator<byte[]> decoder)
       throws RocksDBException {
     Slice upperBound = new Slice(StoreKeys.encodeKey(table, endKey));
     ReadOptions options = new ReadOptions(baseOptions).setIterateUpperBound(upperBound);
     this.table = table;
+    this.decoder = decoder;
     this.iterators = database.newIterators(families, options);
     this.resource =
         guard.register(
@@ -78,7 +81,7 @@ final class RocksCursor implements KeyValueReader.Cursor {
   @Override
   public byte[] getValue() {
     checkPositioned();
-    return PatchChain.decodeValue(table, resource.call(getIterator()::value));
+    return decoder.apply(resource.call(getIterator()::value));
   }
 
   @Override

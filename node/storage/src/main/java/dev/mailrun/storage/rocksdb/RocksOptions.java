@@ -144,7 +144,7 @@ final class RocksOptions implements AutoCloseable {
         .setBlobFileSize(BLOB_FILE_BYTES)
         .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
         .setBlobCompactionReadaheadSize(WRITEBACK_BYTES)
-        // Joins the parts of a PatchChain.
+        // Files of 0.1.0 and 0.2.0 hold merge operands until a compaction drops them.
         .setMergeOperator(own(new StringAppendOperator("")))
         // Most reads miss the memtable, and a miss in its skip list costs about 3 microseconds.
         .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)

@@ -6,7 +6,6 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.storage.PatchChain;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreKeys;
 import dev.mailrun.storage.StoreSettings;
@@ -18,15 +17,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -45,11 +43,11 @@ import org.rocksdb.util.Environment;
 public final class RocksStateStore implements StateStore {
   private static final String CURRENT_FILE = "CURRENT";
 
-  /** An empty column family. RocksDB refuses to open a database without naming all of them. */
-  private static final byte[] RECORD_LOG_MARKER = "record-log".getBytes(UTF_8);
-
-  /** The same for a {@code LegacyRecordLog}. */
-  private static final byte[] LEGACY_LOG_MARKER = "record-log-1".getBytes(UTF_8);
+  /**
+   * An empty column family. RocksDB refuses to open a database without naming all of them, so a
+   * release that would miss the runs of a {@code RecordLogStore} cannot open this store.
+   */
+  private static final String RECORD_LOG_FAMILY = "record-log";
 
   private final NativeGuard guard = new NativeGuard();
   private final RocksOptions options;
@@ -61,22 +59,20 @@ public final class RocksStateStore implements StateStore {
   /** Starts as true, because the previous process may have left deletions to reclaim. */
   private final AtomicBoolean reclamationDue = new AtomicBoolean(true);
 
-  private @Nullable ColumnFamilyHandle recordLogMarker;
-  private @Nullable ColumnFamilyHandle legacyLogMarker;
+  private final List<ColumnFamilyHandle> obsoleteFamilies;
+  private final boolean returnsHeaders;
 
   private RocksStateStore(
-      RocksOptions options, RocksDB database, List<ColumnFamilyHandle> families, Disk disk)
-      throws RocksDBException {
+      RocksOptions options,
+      RocksDB database,
+      List<ColumnFamilyHandle> families,
+      Disk disk,
+      boolean returnsHeaders) {
     this.options = options;
     this.database = database;
     this.families = families.subList(0, ColumnFamilies.COUNT);
-    for (ColumnFamilyHandle marker : families.subList(ColumnFamilies.COUNT, families.size())) {
-      if (Arrays.equals(marker.getName(), RECORD_LOG_MARKER)) {
-        recordLogMarker = marker;
-      } else {
-        legacyLogMarker = marker;
-      }
-    }
+    this.obsoleteFamilies = families.subList(ColumnFamilies.COUNT + 1, families.size());
+    this.returnsHeaders = returnsHeaders;
     this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     this.compactor =
         new RangeCompactor(database, options, disk::getFreeBytes, () -> reclamationDue.set(true));
@@ -84,6 +80,23 @@ public final class RocksStateStore implements StateStore {
 
   /** Opens the store in {@code directory}, and creates it if there is none. */
   public static RocksStateStore open(Path directory, StoreSettings settings) {
+    return open(directory, settings, List.of(), /* returnsHeaders= */ false);
+  }
+
+  /**
+   * Opens a store that may also have the empty column families {@code obsoleteFamilyNames}. Reads
+   * of {@link Table#RUNS} return the stored bytes, with their header.
+   */
+  public static RocksStateStore openForMigration(
+      Path directory, StoreSettings settings, List<String> obsoleteFamilyNames) {
+    return open(directory, settings, obsoleteFamilyNames, /* returnsHeaders= */ true);
+  }
+
+  private static RocksStateStore open(
+      Path directory,
+      StoreSettings settings,
+      List<String> obsoleteFamilyNames,
+      boolean returnsHeaders) {
     Disk disk = new FileSystemDisk(directory);
     // RocksDB would create an empty database and delete the other files.
     if (!disk.exists(CURRENT_FILE) && disk.list("").stream().anyMatch(n -> n.endsWith(".sst"))) {
@@ -94,54 +107,23 @@ public final class RocksStateStore implements StateStore {
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try {
       List<ColumnFamilyDescriptor> descriptors = new ArrayList<>(options.families);
-      if (disk.exists(CURRENT_FILE)) {
-        for (byte[] name : listMarkers(directory)) {
-          descriptors.add(new ColumnFamilyDescriptor(name, options.emptyFamily));
-        }
-      }
+      Stream.concat(Stream.of(RECORD_LOG_FAMILY), obsoleteFamilyNames.stream())
+          .map(name -> new ColumnFamilyDescriptor(name.getBytes(UTF_8), options.emptyFamily))
+          .forEach(descriptors::add);
       RocksDB database =
           RocksDB.open(options.database, directory.toString(), descriptors, families);
-      return new RocksStateStore(options, database, families, disk);
+      return new RocksStateStore(options, database, families, disk, returnsHeaders);
     } catch (RocksDBException e) {
       options.close();
       throw NativeGuard.translateError(e);
     }
   }
 
-  private static List<byte[]> listMarkers(Path directory) throws RocksDBException {
-    try (var defaults = new Options()) {
-      return RocksDB.listColumnFamilies(defaults, directory.toString()).stream()
-          .filter(
-              name ->
-                  Arrays.equals(name, RECORD_LOG_MARKER) || Arrays.equals(name, LEGACY_LOG_MARKER))
-          .toList();
+  /** Durably drops the column families that {@link #openForMigration} has named. */
+  public void dropObsoleteFamilies() {
+    for (ColumnFamilyHandle family : obsoleteFamilies) {
+      guard.run(() -> database.dropColumnFamily(family));
     }
-  }
-
-  /**
-   * Durably records that a {@code RecordLogStore} may hold some runs, so that a release that would
-   * miss them cannot open this store.
-   */
-  public void addRecordLogMarker() {
-    guard.run(
-        () -> {
-          if (recordLogMarker == null) {
-            recordLogMarker =
-                database.createColumnFamily(
-                    new ColumnFamilyDescriptor(RECORD_LOG_MARKER, options.emptyFamily));
-          }
-        });
-  }
-
-  /** Durably records that no {@code LegacyRecordLog} holds a run. */
-  public void dropLegacyLogMarker() {
-    guard.run(
-        () -> {
-          if (legacyLogMarker != null) {
-            database.dropColumnFamily(legacyLogMarker);
-            legacyLogMarker = null;
-          }
-        });
   }
 
   /** Extracts the library under a fixed name and unlinks it, so a killed process leaves no copy. */
@@ -175,7 +157,12 @@ public final class RocksStateStore implements StateStore {
     guard.run(
         () -> {
           List<KeyRange> ranges = listRanges(slots);
-          List<KeyRange> largeRanges = ranges.stream().filter(this::isWorthCompacting).toList();
+          List<KeyRange> largeRanges = new ArrayList<>();
+          for (KeyRange range : ranges) {
+            if (isWorthCompacting(range)) {
+              largeRanges.add(range);
+            }
+          }
           try (var nativeBatch = new org.rocksdb.WriteBatch()) {
             for (KeyRange range : ranges) {
               nativeBatch.deleteRange(families.get(range.family()), range.start(), range.end());
@@ -242,7 +229,14 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public long estimateSizeBytes(SlotRange slots) {
-    return guard.call(() -> listRanges(slots).stream().mapToLong(this::estimateBytes).sum());
+    return guard.call(
+        () -> {
+          long sizeBytes = 0;
+          for (KeyRange range : listRanges(slots)) {
+            sizeBytes += estimateBytes(range);
+          }
+          return sizeBytes;
+        });
   }
 
   @Override
@@ -266,7 +260,11 @@ public final class RocksStateStore implements StateStore {
       throws RocksDBException {
     ColumnFamilyHandle family = families.get(ColumnFamilies.findFamily(table, key));
     byte[] stored = database.get(family, readOptions, StoreKeys.encodeKey(table, key));
-    return stored == null ? null : PatchChain.decodeValue(table, stored);
+    return stored == null ? null : decodeValue(table, stored);
+  }
+
+  private byte[] decodeValue(Table table, byte[] stored) {
+    return returnsHeaders ? stored : RecordHeaders.removeHeader(table, stored);
   }
 
   private Cursor createCursor(ReadOptions readOptions, Table table, byte[] endKey)
@@ -275,7 +273,8 @@ public final class RocksStateStore implements StateStore {
         families.subList(
             ColumnFamilies.findFamily(table, new byte[0]),
             ColumnFamilies.findFamily(table, endKey) + 1);
-    return new RocksCursor(guard, database, scanned, readOptions, table, endKey);
+    return new RocksCursor(
+        guard, database, scanned, readOptions, table, endKey, stored -> decodeValue(table, stored));
   }
 
   /** Returns the keys of {@code slots} for each table and column family that can hold some. */
@@ -294,20 +293,36 @@ public final class RocksStateStore implements StateStore {
   }
 
   /** The indexes receive writes from every slot, and could only be compacted as a whole. */
-  private boolean isWorthCompacting(KeyRange range) {
+  private boolean isWorthCompacting(KeyRange range) throws RocksDBException {
     return range.family() != ColumnFamilies.INDEXES
         && estimateBytes(range) >= RangeCompactor.MIN_RECLAIMED_BYTES;
   }
 
-  private long estimateBytes(KeyRange range) {
+  /**
+   * RocksDB sizes a range by its table files, which hold only references to large values. It knows
+   * the size of the blob files for a whole column family, so each range gets the share that it has
+   * of the table files. Run IDs are hashed, so all slots have about the same mix of values.
+   */
+  private long estimateBytes(KeyRange range) throws RocksDBException {
+    long fileBytes = estimateRangeBytes(range, SizeApproximationFlag.INCLUDE_FILES);
+    long sizeBytes = fileBytes + estimateRangeBytes(range, SizeApproximationFlag.INCLUDE_MEMTABLES);
+    if (fileBytes == 0) {
+      return sizeBytes;
+    }
+    long blobBytes =
+        database.getLongProperty(families.get(range.family()), "rocksdb.live-blob-file-size");
+    var allKeys = new KeyRange(range.family(), new byte[0], new byte[] {(byte) 0xff});
+    long familyBytes = estimateRangeBytes(allKeys, SizeApproximationFlag.INCLUDE_FILES);
+    return sizeBytes
+        + (long)
+            ((double) blobBytes * (double) fileBytes / (double) Math.max(fileBytes, familyBytes));
+  }
+
+  private long estimateRangeBytes(KeyRange range, SizeApproximationFlag part) {
     try (Slice start = new Slice(range.start());
         Slice end = new Slice(range.end())) {
-      return database
-          .getApproximateSizes(
-              families.get(range.family()),
-              List.of(new Range(start, end)),
-              SizeApproximationFlag.INCLUDE_FILES,
-              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      ColumnFamilyHandle family = families.get(range.family());
+      return database.getApproximateSizes(family, List.of(new Range(start, end)), part)[0];
     }
   }
 

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.RowScan;
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.store.ValuePatch;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.SlotRange;
@@ -107,7 +106,6 @@ class RecordLogConcurrencyTest {
             directory, new StoreSettings(1 << 20, 1 << 20, 1 << 20).withMaxOpenFiles(20)),
         new FileSystemDisk(directory),
         settings,
-        () -> round > 0,
         random);
   }
 
@@ -151,8 +149,7 @@ class RecordLogConcurrencyTest {
       random.nextBytes(value);
       if (isDeleted) {
         change.delete(table, key);
-      } else if (table == Table.RUNS && exists && random.nextInt(4) == 0) {
-        change.patch(key, new ValuePatch.Builder(value).build());
+
       } else if (table == Table.RUNS || random.nextBoolean()) {
         change.put(table, key, value);
       }

@@ -3,6 +3,7 @@ package dev.mailrun.storage.recordlog;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.RowScan;
@@ -42,7 +43,6 @@ class RecordLogStoreTest extends StateStoreContract {
       List.of(Table.RUNS, Table.PAYLOADS, Table.TIMERS, Table.RETENTION, Table.LISTING);
   private static final RecordLogSettings UNLIMITED = createSettings(Long.MAX_VALUE);
 
-  private boolean logAllowed = true;
   private MemoryDisk disk = new MemoryDisk();
   private MemoryStateStore ordered = new MemoryStateStore();
 
@@ -52,7 +52,7 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   private StateStore openStore(RecordLogSettings settings) {
-    return new RecordLogStore(ordered, disk, settings, () -> logAllowed, random);
+    return new RecordLogStore(ordered, disk, settings, random);
   }
 
   @Test
@@ -347,17 +347,31 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   @Test
-  void orderedStoreHoldsEverythingUntilTheLogIsAllowed() {
-    logAllowed = false;
-    openStore().deleteSlots(new SlotRange(0, 1));
-    putRun(openStore(), 1, 1);
+  void runsOfAStoreWithoutALogStayInTheOrderedStore() {
+    putRun(ordered, 1, 1);
+    putRun(ordered, 2, 1);
     StateStore store = openStore();
-    putRun(store, 2, 1);
-    assertThat(readRows(ordered)).hasSize(2);
-    logAllowed = true;
     putRun(store, 3, 1);
     assertThat(readRows(ordered)).hasSize(2);
     assertThat(readRows(store)).hasSize(3);
+  }
+
+  @Test
+  void sizeEstimateIncludesTheGarbageInSegments() {
+    StateStore store = createFragmentedStore();
+    long fileBytes = 0;
+    for (String name : disk.list(RecordLogStore.DIRECTORY)) {
+      try (Disk.OpenFile file = disk.open(RecordLogStore.DIRECTORY + "/" + name)) {
+        fileBytes += file.getSize();
+      }
+    }
+
+    long estimatedBytes =
+        store.estimateSizeBytes(new SlotRange(0, 1))
+            + store.estimateSizeBytes(new SlotRange(1, SLOT_COUNT))
+            - ordered.estimateSizeBytes(SlotRange.ALL);
+
+    assertThat(estimatedBytes).isCloseTo(fileBytes, withinPercentage(5));
   }
 
   @Test
@@ -404,8 +418,8 @@ class RecordLogStoreTest extends StateStoreContract {
   private StateStore openOnRocksDb(Path directory) {
     RocksStateStore rocks =
         RocksStateStore.open(directory, new StoreSettings(1 << 20, 8 << 20, 1 << 20));
-    rocks.addRecordLogMarker();
-    return new RecordLogStore(rocks, new FileSystemDisk(directory), UNLIMITED, () -> true, random);
+
+    return new RecordLogStore(rocks, new FileSystemDisk(directory), UNLIMITED, random);
   }
 
   private static void writeVersion(StateStore store, int version) {

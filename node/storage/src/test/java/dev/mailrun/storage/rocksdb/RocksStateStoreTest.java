@@ -119,24 +119,6 @@ class RocksStateStoreTest extends StateStoreContract {
     }
   }
 
-  /** The stored value is missing, shorter than the patch's base, or as long but different. */
-  @ParameterizedTest
-  @ValueSource(ints = {-1, 50, 100})
-  void patchOfAnotherValueIsCorruption(int storedBytes) {
-    WriteBatch batch = new WriteBatch();
-    if (storedBytes >= 0) {
-      batch.put(Table.RUNS, COUNTER_KEY, createBytes(storedBytes));
-    }
-    batch.patch(COUNTER_KEY, createAppendingPatch(createBytes(100), createBytes(10)));
-    try (StateStore store = openStore()) {
-      store.write(batch);
-      assertThatThrownBy(() -> store.get(Table.RUNS, COUNTER_KEY))
-          .isInstanceOf(CorruptionException.class);
-      assertThatThrownBy(() -> readAllValues(store.openCursor(Table.RUNS, END_KEY)))
-          .isInstanceOf(CorruptionException.class);
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"CURRENT", "MANIFEST-.*", ".*\\.sst"})
   void missingFileIsCorruption(String namePattern) {
@@ -224,6 +206,38 @@ class RocksStateStoreTest extends StateStoreContract {
         Thread.sleep(20);
       }
       assertThat(store.get(Table.PAYLOADS, encodeKey(100))).isEqualTo(value);
+    }
+  }
+
+  /** Slots 0 and 1 share a column family, and hold a quarter and three quarters of its values. */
+  @Test
+  @Timeout(120)
+  void sizeEstimateIncludesBlobFiles() throws InterruptedException {
+    byte[] value = createBytes(4_000);
+    try (StateStore store = openStore()) {
+      var puts = new WriteBatch();
+      var deletions = new WriteBatch();
+      for (int number = 0; number < 12_000; number++) {
+        short slot = (short) (number % 4 == 0 ? 0 : 1);
+        byte[] key = ByteBuffer.allocate(6).putShort(slot).putInt(number).array();
+        puts.put(Table.PAYLOADS, key, value);
+        if (number % 5 == 0) {
+          deletions.delete(Table.PAYLOADS, key);
+        }
+      }
+      for (WriteBatch batch : List.of(puts, deletions)) {
+        store.write(batch);
+        store.flush();
+      }
+      // The compaction of the deletions moves the other 38.4 MB to a blob file.
+      while (measureDirectoryBytes() > 41_000_000) {
+        Thread.sleep(20);
+      }
+
+      assertThat(directory).isDirectoryContaining("glob:**.blob");
+      assertThat(store.estimateSizeBytes(SlotRange.ALL)).isBetween(38_000_000L, 41_000_000L);
+      assertThat(store.estimateSizeBytes(new SlotRange(0, 1))).isBetween(7_000_000L, 12_000_000L);
+      assertThat(store.estimateSizeBytes(new SlotRange(2, Slots.COUNT))).isLessThan(3_000_000);
     }
   }
 
@@ -318,11 +332,12 @@ class RocksStateStoreTest extends StateStoreContract {
       byte[] base = store.get(Table.RUNS, key);
       WriteBatch batch = new WriteBatch();
       batch.put(Table.REPLICAS, COUNTER_KEY, encodeKey(counter));
-      if (base == null) {
-        batch.put(Table.RUNS, key, encodeKey(counter));
-      } else {
-        batch.patch(key, createAppendingPatch(base, encodeKey(counter)));
-      }
+      byte[] previous = base == null ? new byte[0] : base;
+      byte[] suffix = encodeKey(counter);
+      batch.put(
+          Table.RUNS,
+          key,
+          ByteBuffer.allocate(previous.length + suffix.length).put(previous).put(suffix).array());
       return batch;
     }
 

@@ -29,8 +29,7 @@ final class SimulatedStores {
                 : Integer.MAX_VALUE,
             /* minItemBytes= */ 1 << random.nextInt(10));
     StateStore store =
-        new RecordLogStore(
-            storage.store(), storage.disk(), settings, () -> random.nextInt(10) == 0, random) {
+        new RecordLogStore(storage.store(), storage.disk(), settings, random) {
           @Override
           public void write(WriteBatch batch) {
             IndexRowRules.checkBatch(this, batch);

@@ -1,4 +1,4 @@
-package dev.mailrun.storage.recordlog;
+package dev.mailrun.migration.store;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.Varints;
@@ -8,6 +8,7 @@ import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.disk.Checksums;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,8 +20,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
- * Moves the optional record log of the second release into the ordered store, where both releases
- * find its runs.
+ * Moves the optional record log of 0.2.0 into the ordered store.
  *
  * <p>That log shadows the ordered store, so copying its current records changes no answer, and can
  * be interrupted and repeated. The row that describes the log is deleted after the last copy, and

@@ -1,4 +1,4 @@
-package dev.mailrun.storage.recordlog;
+package dev.mailrun.migration.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +11,8 @@ import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.MemoryDisk;
+import dev.mailrun.storage.recordlog.RecordLogSettings;
+import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -25,9 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The fixture has the files and rows that the store of commit ea95f00 wrote for random puts and
- * deletions, and the runs that it then held. It crashed between the two writes of {@code
- * deleteSlots}.
+ * The fixture has the files and rows that the store of 0.2.0 wrote for random puts and deletions,
+ * and the runs that it then held. It crashed between the two writes of {@code deleteSlots}.
  */
 class LegacyRecordLogTest {
   private static final Path FIXTURE = Path.of("src/test/resources/legacy-record-log.txt");
@@ -84,7 +85,8 @@ class LegacyRecordLogTest {
 
   private StateStore openStore() {
     var settings = new RecordLogSettings(2048, Integer.MAX_VALUE, Long.MAX_VALUE, 512);
-    return new RecordLogStore(ordered, disk, settings, () -> false, random);
+    LegacyRecordLog.migrateRecords(ordered, disk);
+    return new RecordLogStore(ordered, disk, settings, random);
   }
 
   private void loadFixture() throws IOException {

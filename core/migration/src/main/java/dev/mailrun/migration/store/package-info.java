@@ -1,0 +1,2 @@
+/** Converts the files of an earlier release's store, before the store opens. */
+package dev.mailrun.migration.store;
