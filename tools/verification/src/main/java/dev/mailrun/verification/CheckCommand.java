@@ -1,7 +1,6 @@
 package dev.mailrun.verification;
 
 import dev.mailrun.verification.check.HistoryChecker;
-import dev.mailrun.verification.check.UpgradeWindow;
 import dev.mailrun.verification.trace.Fault;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -38,13 +36,6 @@ final class CheckCommand implements Callable<Integer> {
       description = "The largest offset between the recorder's and the nodes' clocks. Default: 0.")
   private Duration clockTolerance = Duration.ZERO;
 
-  @Option(
-      names = "--upgrade-window",
-      paramLabel = "START_MILLIS,END_MILLIS",
-      converter = UpgradeWindowConverter.class,
-      description = "The epoch times between which the state machine version rose from 1 to 2.")
-  private UpgradeWindow upgradeWindow = UpgradeWindow.NONE;
-
   @Option(names = "--run", paramLabel = "RUN_ID", description = "Only print this run's records.")
   private @Nullable String runId;
 
@@ -57,15 +48,7 @@ final class CheckCommand implements Callable<Integer> {
       return 0;
     }
     List<Fault> faults = faultLog == null ? List.of() : Fault.readLog(faultLog);
-    var settings =
-        new HistoryChecker.Settings(clockTolerance, faults, faultLog != null, upgradeWindow);
+    var settings = new HistoryChecker.Settings(clockTolerance, faults, faultLog != null);
     return HistoryChecker.checkTrace(trace, settings, output).hasViolations() ? 1 : 0;
-  }
-
-  static final class UpgradeWindowConverter implements ITypeConverter<UpgradeWindow> {
-    @Override
-    public UpgradeWindow convert(String text) {
-      return UpgradeWindow.parse(text);
-    }
   }
 }

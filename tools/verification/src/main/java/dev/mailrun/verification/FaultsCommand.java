@@ -1,7 +1,6 @@
 package dev.mailrun.verification;
 
 import dev.mailrun.verification.check.HistoryChecker;
-import dev.mailrun.verification.check.UpgradeWindow;
 import dev.mailrun.verification.faults.FaultKind;
 import dev.mailrun.verification.faults.FaultLog;
 import dev.mailrun.verification.faults.FaultRunner;
@@ -85,8 +84,7 @@ final class FaultsCommand implements Callable<Integer> {
     Path faultLog = directory.getPath().resolve("faults.log");
     boolean clusterRecovered = recordTrace(faultLog, output);
     var settings =
-        new HistoryChecker.Settings(
-            Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits, UpgradeWindow.NONE);
+        new HistoryChecker.Settings(Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits);
     boolean violated =
         HistoryChecker.checkTrace(directory.getTraceDirectory(), settings, output).hasViolations();
     if (!clusterRecovered) {

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * and to the deadline otherwise.
  */
 final class Operation extends TimerQueue.Timer implements NodeConnection.ResponseHandler {
-  /** With a shorter validity, ordinary latency would make every attempt expire. */
 
   /** Half of a retention period is the margin for clock error and for queues in a node. */
   private static final int RETENTION_DIVISOR = 2;
 
+  /** With a shorter validity, ordinary latency would make every attempt expire. */
   private static final long MIN_VALIDITY_MILLIS =
       Limits.MIN_RUN_RETENTION_MILLIS / RETENTION_DIVISOR;
 

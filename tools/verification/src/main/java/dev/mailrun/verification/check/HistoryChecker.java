@@ -43,13 +43,8 @@ public final class HistoryChecker {
    *     clocks of nodes
    * @param faults every fault that was injected, ordered by start
    * @param enforcesTimeLimits false to measure delays without judging them
-   * @param upgradeWindow selects the rules for a run by its closing time
    */
-  public record Settings(
-      Duration clockTolerance,
-      List<Fault> faults,
-      boolean enforcesTimeLimits,
-      UpgradeWindow upgradeWindow) {}
+  public record Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits) {}
 
   HistoryChecker(Settings settings, WorkerFaults workerFaults) {
     this.workerFaults = workerFaults;
@@ -101,7 +96,7 @@ public final class HistoryChecker {
                     new WaitCheck(run, findings, toleranceMicros),
                     new HandlerCheck(run, findings, idempotencyKeys),
                     new StepRepeatCheck(run, findings, workerFaults),
-                    new LifecycleCheck(run, findings, settings.upgradeWindow()),
+                    new LifecycleCheck(run, findings),
                     new ConsistencyCheck(run, findings))
                 .forEach(RunCheck::checkRun);
           }

@@ -15,11 +15,10 @@ import java.util.stream.Collectors;
 /** Checks how a run started and ended, and what became of each of its events. */
 final class LifecycleCheck extends RunCheck {
   private final Status status;
-  private final UpgradeWindow upgradeWindow;
 
-  LifecycleCheck(RunTrace run, Findings findings, UpgradeWindow upgradeWindow) {
+  LifecycleCheck(RunTrace run, Findings findings) {
     super(run, findings);
-    this.upgradeWindow = upgradeWindow;
+
     status = run.getFinalView().getStatus();
   }
 
@@ -137,12 +136,7 @@ final class LifecycleCheck extends RunCheck {
         run.findObservedEvent(event.getSequence()) != null
             || Conventions.isChildOutcome(event.getName());
     if (abandonedEvents.stream().anyMatch(read -> read.getSequence() == event.getSequence())) {
-      long closedMillis = run.getFinalView().getClosedMillis();
-      return switch (event.getState()) {
-        case STATE_READ -> upgradeWindow.permitsVersion1(closedMillis) && observed;
-        case STATE_DEAD_LETTER -> upgradeWindow.permitsVersion2(closedMillis);
-        default -> false;
-      };
+      return event.getState() == Event.State.STATE_DEAD_LETTER;
     }
     if (event.getState() == Event.State.STATE_READ) {
       return observed;

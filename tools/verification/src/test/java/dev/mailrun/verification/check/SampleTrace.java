@@ -39,7 +39,6 @@ final class SampleTrace {
   final List<TraceRecord.Builder> records = new ArrayList<>();
   final List<TraceRecord> workerFaults = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
-  UpgradeWindow upgradeWindow = UpgradeWindow.NONE;
 
   final TraceRecord.Builder start = addRequest(1_000, 1_010, ANSWER_ACCEPTED);
   final TraceRecord.Builder entry = addObservation(1_020, -1, 0);
@@ -237,7 +236,7 @@ final class SampleTrace {
   }
 
   private HistoryChecker.Settings getSettings() {
-    return new HistoryChecker.Settings(Duration.ZERO, faults, true, upgradeWindow);
+    return new HistoryChecker.Settings(Duration.ZERO, faults, true);
   }
 
   private TraceRecord.Builder addSend(
