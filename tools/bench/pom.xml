@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.mailrun</groupId>
-      <artifactId>mailrun-storage</artifactId>
+      <artifactId>mailrun-migration</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

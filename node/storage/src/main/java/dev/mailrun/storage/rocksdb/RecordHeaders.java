@@ -7,14 +7,14 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** In RocksDB, a value of {@link Table#RUNS} starts with twice its length, as a varint. */
-final class RecordHeaders {
+public final class RecordHeaders {
   private RecordHeaders() {}
 
-  static int getHeaderBytes(Table table, byte[] value) {
+  public static int getHeaderBytes(Table table, byte[] value) {
     return table == Table.RUNS ? Varints.getSize(2 * value.length) : 0;
   }
 
-  static void writeHeader(ByteBuffer buffer, Table table, byte[] value) {
+  public static void writeHeader(ByteBuffer buffer, Table table, byte[] value) {
     if (table == Table.RUNS) {
       Varints.write(buffer, 2 * value.length);
     }

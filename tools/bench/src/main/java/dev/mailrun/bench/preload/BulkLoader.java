@@ -3,12 +3,11 @@ package dev.mailrun.bench.preload;
 import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.engine.store.Varints;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.storage.PatchChain;
 import dev.mailrun.storage.StoreKeys;
 import dev.mailrun.storage.rocksdb.ColumnFamilies;
+import dev.mailrun.storage.rocksdb.RecordHeaders;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -155,12 +154,9 @@ final class BulkLoader implements AutoCloseable {
 
   private static byte[] encodeValue(WriteBatch.Mutation row) {
     byte[] value = requireNonNull(row.value());
-    if (row.table() != WriteBatch.PATCHED_TABLE) {
-      return value;
-    }
-    int header = PatchChain.encodeHeader(value.length, false);
-    ByteBuffer stored = ByteBuffer.allocate(Varints.getSize(header) + value.length);
-    Varints.write(stored, header);
+    ByteBuffer stored =
+        ByteBuffer.allocate(RecordHeaders.getHeaderBytes(row.table(), value) + value.length);
+    RecordHeaders.writeHeader(stored, row.table(), value);
     return stored.put(value).array();
   }
 

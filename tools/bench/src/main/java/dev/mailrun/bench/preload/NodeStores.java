@@ -2,6 +2,7 @@ package dev.mailrun.bench.preload;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.migration.store.StoreMigration;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
@@ -53,7 +54,8 @@ final class NodeStores {
 
   /** Opens the store in {@code directory} like a node, and creates it if there is none. */
   StateStore openStore(Path directory) {
-    return RecordLogStore.openOnRocksDb(directory, settings, () -> true);
+    StoreMigration.migrateStore(directory, settings);
+    return RecordLogStore.openOnRocksDb(directory, settings);
   }
 
   /** Replaces each node's store by a copy of the one in {@code source}, with its own replicas. */
@@ -85,7 +87,7 @@ final class NodeStores {
       throw new IllegalArgumentException("--preload requires a node's store in " + directory);
     }
     var rows = new WriteBatch();
-    try (StateStore store = RecordLogStore.openOnRocksDb(directory, settings, () -> false);
+    try (StateStore store = openStore(directory);
         var runs = store.openCursor(Table.RUNS, Slots.encodeKeyPrefix(Slots.COUNT));
         var replicas = store.openCursor(Table.REPLICAS, REPLICA_END_KEY)) {
       if (runs.seek(Slots.encodeKeyPrefix(0))) {
