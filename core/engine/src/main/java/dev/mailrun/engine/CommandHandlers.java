@@ -57,7 +57,7 @@ public final class CommandHandlers {
     };
   }
 
-  @SuppressWarnings("EnumOrdinal")
+  @SuppressWarnings({"EnumOrdinal", "ProtocolBufferOrdinal"})
   public static CommandHandler getHandler(Command.KindCase kind) {
     return HANDLERS[kind.ordinal()];
   }

@@ -11,6 +11,7 @@ public final class IndexSchema {
   private final List<Table> dueTables;
   private final int[] duePositionsByTable = new int[Table.values().length];
 
+  @SuppressWarnings("EnumOrdinal")
   public IndexSchema(RunIndex... indexes) {
     dueIndexes =
         Arrays.stream(indexes)
