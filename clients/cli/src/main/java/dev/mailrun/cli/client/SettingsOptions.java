@@ -1,7 +1,7 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.mailrun.cli.Units;
+import dev.mailrun.cli.common.Units;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
