@@ -27,8 +27,9 @@ dist: build
 check:
 	$(MAVEN) -Dquick -DforkCount=0.25C -pl '!tools/simulator,!clients/cli' spotless:check test
 
+# Without "clean", classes of a quick build would count as up to date and escape the linters.
 test:
-	$(MAVEN) spotless:check verify
+	$(MAVEN) clean spotless:check verify
 
 format:
 	$(MAVEN) -q spotless:apply
