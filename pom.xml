@@ -42,6 +42,7 @@
     <published.skip>true</published.skip>
     <published.directory>${project.build.directory}/published</published.directory>
     <jackson.version>2.23.0</jackson.version>
+    <kotlin.version>2.4.21</kotlin.version>
     <jspecify.version>1.0.0</jspecify.version>
     <slf4j.version>2.0.20</slf4j.version>
     <protobuf.version>4.36.2</protobuf.version>
@@ -186,14 +187,17 @@
                 <shadedPattern>dev.mailrun.shaded.org.objenesis</shadedPattern>
               </relocation>
               <relocation>
-                <pattern>org.objectweb.asm</pattern>
-                <shadedPattern>dev.mailrun.shaded.org.objectweb.asm</shadedPattern>
+                <pattern>kotlin.metadata</pattern>
+                <shadedPattern>dev.mailrun.shaded.kotlin.metadata</shadedPattern>
               </relocation>
               <relocation>
                 <pattern>net.jpountz</pattern>
                 <shadedPattern>dev.mailrun.shaded.net.jpountz</shadedPattern>
               </relocation>
             </relocations>
+            <transformers>
+              <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+            </transformers>
             <filters>
               <filter>
                 <artifact>*:*</artifact>
@@ -204,7 +208,8 @@
                   <exclude>META-INF/io.netty.versions.properties</exclude>
                   <exclude>META-INF/maven/dev.mailrun/**</exclude>
                   <exclude>META-INF/native-image/**</exclude>
-                  <exclude>META-INF/services/**</exclude>
+                  <exclude>META-INF/services/reactor.*</exclude>
+                  <exclude>META-INF/*.kotlin_module</exclude>
                   <exclude>net/jpountz/util/**/liblz4-java.*</exclude>
                 </excludes>
               </filter>

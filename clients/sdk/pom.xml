@@ -37,9 +37,29 @@
       <version>3.4</version>
     </dependency>
     <dependency>
-      <groupId>org.ow2.asm</groupId>
-      <artifactId>asm</artifactId>
-      <version>9.11.1</version>
+      <groupId>org.jetbrains.kotlin</groupId>
+      <artifactId>kotlin-metadata-jvm</artifactId>
+      <version>${kotlin.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.jetbrains.kotlin</groupId>
+          <artifactId>kotlin-stdlib</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <!-- The SDK links to the next two only for an application's class that needs them. -->
+    <dependency>
+      <groupId>org.jetbrains.kotlin</groupId>
+      <artifactId>kotlin-stdlib</artifactId>
+      <version>${kotlin.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <!-- The earliest release that an application may have. -->
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <version>3.0.2</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.mailrun</groupId>
@@ -65,7 +85,7 @@
               <include>io.netty:*</include>
               <include>com.google.protobuf:*</include>
               <include>org.objenesis:*</include>
-              <include>org.ow2.asm:*</include>
+              <include>org.jetbrains.kotlin:kotlin-metadata-jvm</include>
               <include>at.yawk.lz4:*</include>
             </includes>
           </artifactSet>

@@ -1,8 +1,10 @@
 package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.sdk.internal.codec.CodecRules;
+import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
-import dev.mailrun.sdk.internal.codec.VersionedCodec;
+import dev.mailrun.sdk.internal.codec.ThreadRules;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
@@ -18,8 +20,8 @@ public final class EncodedValue {
   private final byte[] bytes;
   private final String contentType;
 
-  /** Whether a handler of an earlier SDK got this value, so that a replay needs its rules. */
-  private final transient boolean hasEarlierRules = VersionedCodec.isDecodingFirstStrict();
+  /** The rules of the decoding that has created this value, if any. */
+  private final transient @Nullable CodecRules rules = ThreadRules.findFixedRules();
 
   /** Takes ownership of {@code bytes}. */
   EncodedValue(byte[] bytes, String contentType) {
@@ -65,8 +67,9 @@ public final class EncodedValue {
    */
   public <T> @Nullable T decode(TypeToken<T> type, PayloadCodec codec) {
     Payload payload = Payloads.toPayload(this);
-    return hasEarlierRules
-        ? VersionedCodec.decodeAsFirstStrict(codec, rules -> Payloads.decode(rules, payload, type))
+    // A handler of 0.2.0 got this value, so that a replay needs its rules.
+    return rules != null && rules.version() == CodecVersion.FIRST_STRICT
+        ? ThreadRules.callWithRules(rules, () -> Payloads.decode(codec, payload, type))
         : Payloads.decode(codec, payload, type);
   }
 

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
@@ -7,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.mailrun.sdk.internal.codec.DeferredChecks;
 import dev.mailrun.sdk.internal.codec.StrictJson;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
@@ -31,6 +31,7 @@ public final class JacksonCodec extends VersionedCodec {
   private static final byte[] JSON_NULL = {'n', 'u', 'l', 'l'};
 
   private final ObjectMapper mapper;
+  private final boolean isStrict;
   // The number of types in the program bounds both caches.
   private final Map<Type, ObjectReader> readers = new ConcurrentHashMap<>();
   private final Map<Type, ObjectReader> recordedValueReaders = new ConcurrentHashMap<>();
@@ -42,21 +43,29 @@ public final class JacksonCodec extends VersionedCodec {
   public JacksonCodec(ObjectMapper mapper) {
     super(mapper);
     this.mapper = mapper;
+    this.isStrict = StrictJson.isStrict(mapper);
   }
 
   /**
    * Returns the default settings. They refuse to round a number, to read an enum or a time from a
    * number, and to leave out a field that is neither {@code Optional} nor {@code @Nullable}. They
-   * also map private fields, and classes without a default constructor.
+   * also map private fields, classes without a default constructor, Kotlin classes, and the
+   * annotations of Jackson 3.
    */
   public static JsonMapper.Builder createMapperBuilder() {
     return StrictJson.createMapperBuilder();
   }
 
   @Override
+  protected JacksonCodec withMapper(ObjectMapper otherMapper) {
+    return new JacksonCodec(otherMapper);
+  }
+
+  @Override
   public EncodedValue encode(@Nullable Object value, Type type) throws IOException {
     try {
-      return new EncodedValue(writeJson(value, type), EncodedValue.JSON_CONTENT_TYPE);
+      return new EncodedValue(
+          ((JacksonCodec) selectCopy()).writeJson(value, type), EncodedValue.JSON_CONTENT_TYPE);
     } catch (JsonProcessingException e) {
       throw new IOException(describeError(e), e);
     }
@@ -64,19 +73,19 @@ public final class JacksonCodec extends VersionedCodec {
 
   @Override
   public @Nullable Object decode(EncodedValue value, Type type) throws IOException {
-    JacksonCodec rules = selectRules();
+    var rules = (JacksonCodec) selectCopy();
     return readJson(rules.readers.computeIfAbsent(type, rules::createReader), value);
   }
 
   @Override
   public @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
-    JacksonCodec rules = selectRules();
+    var rules = (JacksonCodec) selectCopy();
     return readJson(
         rules.recordedValueReaders.computeIfAbsent(type, rules::createRecordedReader), value);
   }
 
   private ObjectReader createRecordedReader(Type type) {
-    return StrictJson.isStrict(mapper)
+    return isStrict
         ? createReader(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         : createReader(type);
   }
@@ -98,11 +107,14 @@ public final class JacksonCodec extends VersionedCodec {
     return mapper.writeValueAsBytes(value);
   }
 
-  private static @Nullable Object readJson(ObjectReader reader, EncodedValue value)
-      throws IOException {
+  private @Nullable Object readJson(ObjectReader reader, EncodedValue value) throws IOException {
     byte[] json = value.getSharedBytes();
-    try {
-      return DeferredChecks.readValue(reader, json.length == 0 ? JSON_NULL : json);
+    try (JsonParser parser = reader.createParser(json.length == 0 ? JSON_NULL : json)) {
+      Object decoded = reader.readValue(parser);
+      if (isStrict) {
+        StrictJson.refuseTrailingTokens(parser);
+      }
+      return decoded;
     } catch (JsonProcessingException e) {
       throw new IOException(describeError(e), e);
     }

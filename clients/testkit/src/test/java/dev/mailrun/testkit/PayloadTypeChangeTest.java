@@ -11,6 +11,7 @@ import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.IOException;
@@ -161,8 +162,16 @@ final class PayloadTypeChangeTest {
   /** The files were exported by version 1 of the test kit, from {@link #defineOrder}. */
   @Test
   void version1HistoryReplaysAnErrorOnlyIfLenientDecodingFailsToo() throws IOException {
-    var replayer = new HistoryReplayer(defineOrder(Payment.class));
-    replayer.replay(Path.of("src/test/resources/version-1-skipped-payment.json"));
+    WorkflowDefinition<Void> order =
+        defineOrder(Payment.class).withAssumption(ReplayAssumption.NO_SHARED_SETS, runId -> true);
+    Path skippedPayment = Path.of("src/test/resources/version-1-skipped-payment.json");
+    assertThatThrownBy(() -> new HistoryReplayer(order).replay(skippedPayment))
+        .hasMessageContaining("TYPES_UNCHANGED_SINCE_0_1_0");
+
+    var replayer =
+        new HistoryReplayer(
+            order.withAssumption(ReplayAssumption.TYPES_UNCHANGED_SINCE_0_1_0, runId -> true));
+    replayer.replay(skippedPayment);
     assertThatThrownBy(
             () -> replayer.replay(Path.of("src/test/resources/version-1-rounded-payment.json")))
         .isInstanceOf(AssertionError.class)

@@ -28,6 +28,7 @@ import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
+import dev.mailrun.sdk.internal.migration.EarlierRules;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
@@ -206,7 +207,7 @@ final class AnnotatedClassTest {
   void derivedCollectionBesideAnUnmappedFieldDoesNotOverwriteItsSource() throws IOException {
     String json = "{\"parcels\": [\"a\", \"b\"], \"shippable\": [\"a\"], \"notes\": []}";
 
-    assertThat(decodeJson(json, Manifest.class).getParcels()).containsExactly("a", "b");
+    assertThat(replayJson(json, Manifest.class).getParcels()).containsExactly("a", "b");
   }
 
   @Test
@@ -242,11 +243,12 @@ final class AnnotatedClassTest {
   @Test
   void secondGetterOfACollectionDoesNotOverwriteIt() throws IOException {
     String json = "{\"items\": [\"a\"], \"packed\": [], \"seals\": [\"b\"], \"intact\": [%s]}";
-    Crate crate = decodeJson(json.formatted("\"b\""), Crate.class);
+    Crate crate = replayJson(json.formatted("\"b\""), Crate.class);
 
     assertThat(crate.getItems()).containsExactly("a");
     assertThat(crate.getSeals()).containsExactly("b");
-    assertThatThrownBy(() -> decodeJson(json.formatted(""), Crate.class))
+    assertThatThrownBy(
+            () -> Json.decodeInEarlierRun(json.replace("[]", "[\"a\"]").formatted(""), Crate.class))
         .hasMessageContaining("field /intact");
   }
 
@@ -287,14 +289,14 @@ final class AnnotatedClassTest {
   void collectionIsDerivedIfSettersAssignEveryField() throws IOException {
     String json = "{\"prices\": [900, 2000], \"limit\": 1000, \"affordable\": []}";
 
-    assertThat(decodeJson(json, Offers.class).getAffordable()).containsExactly(900);
+    assertThat(replayJson(json, Offers.class).getAffordable()).containsExactly(900);
   }
 
   @Test
   void setterAccountsForOnlyOneOfTwoEqualFields() {
     String json = "{\"prices\": [], \"limit\": 0, \"affordable\": [], \"notes\": [\"a\"]}";
 
-    assertThatThrownBy(() -> decodeJson(json, AnnotatedOffers.class))
+    assertThatThrownBy(() -> Json.decodeInEarlierRun(json, AnnotatedOffers.class))
         .hasMessageContaining("field /notes");
   }
 
@@ -329,7 +331,7 @@ final class AnnotatedClassTest {
     String json =
         "{\"postalCode\": null, \"labels\": null, \"zip\": null, \"tags\": null, \"items\": [\"a\"]}";
 
-    assertThatThrownBy(() -> decodeJson(json, AliasedOrder.class))
+    assertThatThrownBy(() -> Json.decodeInEarlierRun(json, AliasedOrder.class))
         .hasMessageContaining("field /items");
   }
 
@@ -427,7 +429,8 @@ final class AnnotatedClassTest {
       assertThat(decodeJson("{\"time\": \"" + time + "\"}", Scan.class)).isEqualTo(expected);
       EncodedValue json = CODEC.encode(expected, Scan.class);
       assertThat(CODEC.decode(json, Scan.class)).isEqualTo(expected);
-      assertThat(VersionedCodec.toFirstStrict(CODEC).decode(json, Scan.class))
+      assertThat(
+              VersionedCodec.applyRules(CODEC, EarlierRules.FIRST_STRICT).decode(json, Scan.class))
           .isEqualTo(new Scan(new Timestamp(expected.time().getTime())));
     }
   }
@@ -455,7 +458,9 @@ final class AnnotatedClassTest {
       String json = template.formatted("\"2026-01-01T00:00:00.123001Z\"");
       var payload = EncodedValue.ofBytes(json.getBytes(UTF_8), EncodedValue.JSON_CONTENT_TYPE);
 
-      assertThat(VersionedCodec.toFirstStrict(CODEC).decode(payload, Visit.class))
+      assertThat(
+              VersionedCodec.applyRules(CODEC, EarlierRules.FIRST_STRICT)
+                  .decode(payload, Visit.class))
           .isEqualTo(truncated);
       if (name.equals("lenientDate")) {
         assertThat(decodeJson(json, Visit.class)).isEqualTo(truncated);
@@ -626,12 +631,14 @@ final class AnnotatedClassTest {
 
   @Test
   void valueThatAGetterWithoutASetterWouldLoseIsRefused() throws IOException {
-    String template = "{\"id\": \"17\", \"ageNanos\": 1, \"cents\": %d, \"limits\": {\"max\": %d}}";
+    String template = "{\"id\": \"17\", \"cents\": %d, \"limits\": {\"max\": %d}}";
 
-    assertThat(decodeJson(template.formatted(0, 10), CreditLine.class).getId()).isEqualTo("17");
-    assertThatThrownBy(() -> decodeJson(template.formatted(4200, 10), CreditLine.class))
+    assertThat(Json.decodeInEarlierRun(template.formatted(0, 10), CreditLine.class).getId())
+        .isEqualTo("17");
+    assertThatThrownBy(
+            () -> Json.decodeInEarlierRun(template.formatted(4200, 10), CreditLine.class))
         .hasMessageContaining("field /cents");
-    assertThatThrownBy(() -> decodeJson(template.formatted(0, 99), CreditLine.class))
+    assertThatThrownBy(() -> Json.decodeInEarlierRun(template.formatted(0, 99), CreditLine.class))
         .hasMessageContaining("field /limits");
   }
 
@@ -648,7 +655,8 @@ final class AnnotatedClassTest {
 
   @Test
   void valueForAGetterWithAnInitialValueIsRefused() {
-    assertThatThrownBy(() -> decodeJson("{\"id\": \"17\", \"cents\": 4200}", Subscription.class))
+    assertThatThrownBy(
+            () -> Json.decodeInEarlierRun("{\"id\": \"17\", \"cents\": 4200}", Subscription.class))
         .hasMessageContaining("field /cents");
   }
 
@@ -683,7 +691,7 @@ final class AnnotatedClassTest {
     String json =
         "{\"expiresAt\": \"1960-01-01T00:00:00Z\", \"valid\": true, \"labels\": [\"valid\"]}";
 
-    assertThat(decodeJson(json, ExpiringQuote.class).isUnlimited).isFalse();
+    assertThat(replayJson(json, ExpiringQuote.class).isUnlimited).isFalse();
   }
 
   record DatedRow(Date created, List<Date> updates) {}
@@ -753,7 +761,9 @@ final class AnnotatedClassTest {
     Timetable empty = decodeJson("{}", Timetable.class);
 
     assertThat(decodeJson(exactJson, Timetable.class)).isNotEqualTo(empty);
-    assertThat(VersionedCodec.toFirstStrict(CODEC).decode(payload, Timetable.class))
+    assertThat(
+            VersionedCodec.applyRules(CODEC, EarlierRules.FIRST_STRICT)
+                .decode(payload, Timetable.class))
         .isNotEqualTo(empty);
     assertThatThrownBy(() -> decodeJson(changedJson, Timetable.class))
         .hasMessageContaining("field /" + name);
@@ -762,5 +772,11 @@ final class AnnotatedClassTest {
   private static <T> T decodeJson(String json, Class<T> type) throws IOException {
     var value = EncodedValue.ofBytes(json.getBytes(UTF_8), EncodedValue.JSON_CONTENT_TYPE);
     return type.cast(CODEC.decode(value, type));
+  }
+
+  private static <T> T replayJson(String json, Class<T> type) throws IOException {
+    return type.cast(
+        VersionedCodec.applyRules(CODEC, EarlierRules.SECOND_STRICT)
+            .decode(Json.wrapText(json), type));
   }
 }

@@ -74,8 +74,6 @@ final class CustomCodecTest {
         .isEqualTo(new Surcharge("fuel", 500, true));
     assertThatThrownBy(() -> wrapJson("{\"reason\":null}").decode(type, KOTLIN_CODEC))
         .hasMessageContaining("reason");
-    assertThatThrownBy(() -> wrapJson("{\"reason\":\"fuel\",\"isWaived\":true}").decode(type))
-        .hasMessageContaining("cents");
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
+import dev.mailrun.sdk.internal.migration.EarlierRules;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,7 +46,7 @@ final class KotlinNullabilityTest {
 
   @Test
   void valueOfTheSecondReleaseKeepsItsNull() {
-    PayloadCodec codec = VersionedCodec.toFirstStrict(JacksonCodec.DEFAULT);
+    PayloadCodec codec = VersionedCodec.applyRules(JacksonCodec.DEFAULT, EarlierRules.FIRST_STRICT);
     EncodedValue json = wrapJson("{\"reason\":null,\"cents\":1,\"isWaived\":true}");
 
     assertThat(json.decode(TypeToken.of(Surcharge.class), codec).getReason()).isNull();

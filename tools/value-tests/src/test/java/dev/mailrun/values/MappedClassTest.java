@@ -291,8 +291,6 @@ final class MappedClassTest {
     label.setETag("a");
     var scan = new Scan();
     scan.setType("scan");
-    var manifest = new Manifest();
-    manifest.getParcels().add("added");
     Instant instant = Instant.parse("2026-03-14T09:30:00Z");
     return Stream.of(
         Order.builder().quantity(3).tag("fragile").weight("net", 2).build(),
@@ -304,8 +302,7 @@ final class MappedClassTest {
             instant),
         new Seconds(instant.plusNanos(1), instant),
         new Card(950),
-        scan,
-        manifest);
+        scan);
   }
 
   @ParameterizedTest
@@ -394,19 +391,20 @@ final class MappedClassTest {
   }
 
   @Test
-  void derivedCollectionMayPrecedeItsSource() {
-    EncodedValue json =
-        wrapJson(
-            "{\"id\":\"m\",\"sortedParcels\":[\"a\",\"b\",\"c\"],\"parcels\":[\"c\",\"b\",\"a\"]}");
+  void derivedCollectionMayPrecedeItsSourceInAnEarlierRun() throws Exception {
+    String json =
+        "{\"id\":\"m\",\"sortedParcels\":[\"a\",\"b\",\"c\"],\"parcels\":[\"c\",\"b\",\"a\"]}";
 
-    assertThat(json.decode(Manifest.class).getParcels()).containsExactly("c", "b", "a");
+    assertThat(Json.decodeInEarlierRun(json, Manifest.class).getParcels())
+        .containsExactly("c", "b", "a");
   }
 
   @Test
-  void collectionThatNothingCanFillIsAnError() {
+  void collectionThatNothingCanFillIsAnErrorInAnEarlierRun() {
     assertThatThrownBy(
             () ->
-                wrapJson("{\"id\":\"m\",\"parcels\":[\"a\",\"b\"]}").decode(CopyingManifest.class))
+                Json.decodeInEarlierRun(
+                    "{\"id\":\"m\",\"parcels\":[\"a\",\"b\"]}", CopyingManifest.class))
         .hasMessageContaining("field /parcels");
   }
 

@@ -1,6 +1,7 @@
 package dev.mailrun.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -9,13 +10,16 @@ import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import java.io.IOException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The check for changed values skips caches and the fields that annotations omit, but no others.
@@ -97,16 +100,14 @@ final class OmittedFieldTest {
 
   record Wallet(
       @JsonIgnoreProperties("number") Set<Card> cards,
-      @JsonIgnoreProperties("number") Optional<Card> preferred,
-      @JsonIgnoreProperties("number") Map<String, String> attributes) {}
+      @JsonIgnoreProperties("number") Optional<Card> preferred) {}
 
   record Payment(@JsonIgnoreProperties("number") Card card) {}
 
   @Test
   void valueThatDiffersFromItsCopyIsSentButNotRecorded() throws IOException {
     var card = new Card("a", "4111");
-    var wallet =
-        new Wallet(Set.of(card, new Card("b", "5500")), Optional.of(card), Map.of("number", "1"));
+    var wallet = new Wallet(Set.of(card, new Card("b", "5500")), Optional.of(card));
 
     assertThat(findTransferDifference(wallet)).isNull();
     assertThat(findRecordedDifference(new Payment(card))).contains(".card.number");
@@ -126,24 +127,45 @@ final class OmittedFieldTest {
   record Tour(@JsonIgnoreProperties("draft") Map<String, Pickup> pickups) {}
 
   @Test
-  void changeBesideAnOmittedEntryIsFound() {
+  void changeBesideAnOmittedEntryIsFoundInAnEarlierRun() {
     var morning = new Pickup(null, Date.from(Instant.parse("2027-01-01T03:30:00Z")));
     var afternoon = new Pickup(null, Date.from(Instant.parse("2027-01-01T15:30:00Z")));
+    PayloadCodec codec = Json.createCodecOfEarlierRun();
 
-    assertThat(findTransferDifference(new Tour(Map.of("draft", morning, "depot", morning))))
+    assertThat(
+            ValueComparison.findTransferDifference(
+                codec, new Tour(Map.of("draft", morning, "depot", morning))))
         .isNull();
-    assertThat(findTransferDifference(new Tour(Map.of("draft", morning, "depot", afternoon))))
+    assertThat(
+            ValueComparison.findTransferDifference(
+                codec, new Tour(Map.of("draft", morning, "depot", afternoon))))
         .contains(".pickups[].time");
   }
 
   record Week(@JsonIgnoreProperties("SUNDAY") Map<DayOfWeek, String> hours) {}
 
-  @Test
-  @ExpectedToFail("journal/bugs/new-annotated-map-hides-changed-value.md")
-  void mapThatOmitsAnEnumKeyIsSent() {
-    var week = new Week(Map.of(DayOfWeek.SUNDAY, "closed", DayOfWeek.MONDAY, "open"));
+  record Floors(@JsonIncludeProperties("1") Map<Integer, String> names) {}
 
-    assertThat(findTransferDifference(week)).isNull();
+  record Weeks(@JsonIgnoreProperties("draft") List<Map<String, String>> hours) {}
+
+  @JsonIgnoreProperties("draft")
+  static final class Notes extends LinkedHashMap<String, String> {}
+
+  static List<Object> listFilteredMaps() {
+    return List.of(
+        new Week(Map.of(DayOfWeek.SUNDAY, "closed")),
+        new Floors(Map.of(1, "lobby")),
+        new Weeks(List.of()),
+        new Notes());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFilteredMaps")
+  void annotationThatOmitsEntriesOfAMapIsRefused(Object value) {
+    assertThatThrownBy(() -> EncodedValue.of(value))
+        .hasMessageContaining("Properties omits entries of the map");
+    assertThatThrownBy(() -> Json.decodeText("{}", value.getClass()))
+        .hasMessageContaining("Properties omits entries of the map");
   }
 
   static final class Label {

@@ -6,7 +6,10 @@ import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.TypeToken;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param followUpWorkflow the workflow that receives unread events, or null
  * @param discardedEventNames the event names that are discarded if unread
  * @param codec converts the input, events, step results and result
+ * @param assumptions tests, by its ID, whether each assumption is true of a run
  * @param <I> the input type
  */
 public record WorkflowDefinition<I>(
@@ -24,7 +28,8 @@ public record WorkflowDefinition<I>(
     Workflow<I, ?> handler,
     @Nullable String followUpWorkflow,
     List<String> discardedEventNames,
-    PayloadCodec codec) {
+    PayloadCodec codec,
+    Map<ReplayAssumption, Predicate<String>> assumptions) {
 
   /** Validates the names. */
   public WorkflowDefinition {
@@ -33,6 +38,18 @@ public record WorkflowDefinition<I>(
       Names.requireValid("followUpWorkflow", followUpWorkflow);
     }
     discardedEventNames = List.copyOf(discardedEventNames);
+    assumptions = Map.copyOf(assumptions);
+  }
+
+  /** Creates a definition without assumptions. */
+  public WorkflowDefinition(
+      String name,
+      TypeToken<I> inputType,
+      Workflow<I, ?> handler,
+      @Nullable String followUpWorkflow,
+      List<String> discardedEventNames,
+      PayloadCodec codec) {
+    this(name, inputType, handler, followUpWorkflow, discardedEventNames, codec, Map.of());
   }
 
   /** Defines a workflow. Use {@code Void.class} as {@code inputType} to ignore the input. */
@@ -51,23 +68,37 @@ public record WorkflowDefinition<I>(
   /** Replaces the handler, for example by one that wraps {@link #handler}. */
   public WorkflowDefinition<I> withHandler(Workflow<I, ?> newHandler) {
     return new WorkflowDefinition<>(
-        name, inputType, newHandler, followUpWorkflow, discardedEventNames, codec);
+        name, inputType, newHandler, followUpWorkflow, discardedEventNames, codec, assumptions);
   }
 
   /** Replaces the default codec. {@code newCodec} must read what live runs have recorded. */
   public WorkflowDefinition<I> withCodec(PayloadCodec newCodec) {
     return new WorkflowDefinition<>(
-        name, inputType, handler, followUpWorkflow, discardedEventNames, newCodec);
+        name, inputType, handler, followUpWorkflow, discardedEventNames, newCodec, assumptions);
   }
 
   /** Forwards the unread events of a closed run to a new run of {@code workflow}. */
   public WorkflowDefinition<I> forwardUnreadTo(String workflow) {
-    return new WorkflowDefinition<>(name, inputType, handler, workflow, discardedEventNames, codec);
+    return new WorkflowDefinition<>(
+        name, inputType, handler, workflow, discardedEventNames, codec, assumptions);
   }
 
   /** Discards unread events of {@code keys}. This takes precedence over the follow-up workflow. */
   public WorkflowDefinition<I> discardUnread(EventKey<?>... keys) {
     List<String> names = Arrays.stream(keys).map(EventKey::name).toList();
-    return new WorkflowDefinition<>(name, inputType, handler, followUpWorkflow, names, codec);
+    return new WorkflowDefinition<>(
+        name, inputType, handler, followUpWorkflow, names, codec, assumptions);
+  }
+
+  /**
+   * States that {@code assumption} is true of the runs whose IDs match {@code runIds}, so that
+   * those that have parked for it go on. A false one can repeat or skip a step.
+   */
+  public WorkflowDefinition<I> withAssumption(
+      ReplayAssumption assumption, Predicate<String> runIds) {
+    var merged = new HashMap<>(assumptions);
+    merged.merge(assumption, runIds, Predicate::or);
+    return new WorkflowDefinition<>(
+        name, inputType, handler, followUpWorkflow, discardedEventNames, codec, merged);
   }
 }

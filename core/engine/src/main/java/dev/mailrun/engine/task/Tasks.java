@@ -201,9 +201,13 @@ public final class Tasks {
     if (record.getMinWorkerProtocolVersion() < 2 && needsProtocol2(commit)) {
       record.setMinWorkerProtocolVersion(2);
     }
-    if (commit.hasCodec() && !record.hasCodec()) {
+    int codecVersion = commit.getCodec().getVersion();
+    if (commit.hasCodec()
+        && (!record.hasCodec() || codecVersion > record.getCodec().getVersion())) {
       record.setCodec(commit.getCodec());
-      record.setMinWorkerProtocolVersion(Math.max(record.getMinWorkerProtocolVersion(), 3));
+      // Each codec version from 3 came with the worker protocol version of the same number.
+      record.setMinWorkerProtocolVersion(
+          Math.max(record.getMinWorkerProtocolVersion(), Math.max(codecVersion, 3)));
     }
     if (commit.hasStatusValue()) {
       record.setStatusValue(run.payloads.replace(record.getStatusValue(), commit.getStatusValue()));

@@ -26,6 +26,14 @@ final class ConstructorlessInstantiators extends ValueInstantiators.Base {
             && !standard.canCreateUsingDefault()
             && !standard.canCreateFromObjectWith()
             && !standard.canCreateUsingDelegate();
+    if (needsAllocator
+        && CodecRules.hasCurrentVersion(config)
+        && InstanceFields.listWithTransient(description.getBeanClass())
+            .anyMatch(InstanceFields::isLazyDelegate)) {
+      throw new UnsupportedClassException(
+          description.getBeanClass(),
+          "only a constructor initializes its lazy properties. Make each parameter of the primary constructor a property, or add a @JsonCreator");
+    }
     return needsAllocator ? new Allocator(standard, description.getBeanClass()) : standard;
   }
 

@@ -48,7 +48,7 @@ final class ExactDates extends BeanDeserializerModifier {
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
     if (description.getBeanClass() == TimeZone.class
         && StrictJson.isBuiltIn(standard)
-        && !CodecVersion.isFirstStrict(config)) {
+        && !CodecRules.isFirstStrict(config)) {
       return new ZoneDeserializer(standard);
     }
     JsonDeserializer<?> original = standard;
@@ -76,7 +76,7 @@ final class ExactDates extends BeanDeserializerModifier {
             || isXmlCalendar(type.getRawClass()))
         && !FormatPrecision.isSqlTime(type.getRawClass())
         && StrictJson.isBuiltIn(deserializer)
-        && !CodecVersion.isFirstStrict(config);
+        && !CodecRules.isFirstStrict(config);
   }
 
   /** Compares names, because a runtime may lack the module java.xml. */

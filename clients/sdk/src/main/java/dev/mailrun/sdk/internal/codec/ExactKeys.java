@@ -34,7 +34,7 @@ final class ExactKeys extends BeanDeserializerModifier {
     return standard.getClass() == MapDeserializer.class
             && ClassUtil.isJDKClass(keyType)
             && !keyType.isAssignableFrom(String.class)
-            && !CodecVersion.isFirstStrict(config)
+            && !CodecRules.isFirstStrict(config)
         ? new CheckingDeserializer((MapDeserializer) standard)
         : standard;
   }
@@ -44,7 +44,7 @@ final class ExactKeys extends BeanDeserializerModifier {
       DeserializationConfig config, JavaType type, KeyDeserializer standard) {
     return Set.of(Byte.class, Float.class, Double.class).contains(type.getRawClass())
             && StrictJson.isBuiltIn(standard)
-            && !CodecVersion.isFirstStrict(config)
+            && !CodecRules.isFirstStrict(config)
         ? new NumberKeyDeserializer(standard)
         : standard;
   }

@@ -54,8 +54,8 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
   /** Links a Java field {@code isActive} to its getter {@code isActive()}, as property "active". */
   @Override
   public @Nullable String findImplicitPropertyName(AnnotatedMember member) {
-    return isNamedAsItsGetter(member) && !isKotlinClass(member.getDeclaringClass())
-        ? removeIsPrefix(member.getName())
+    return isNamedAsItsGetter(member) && !KotlinClasses.isKotlinClass(member.getDeclaringClass())
+        ? toBeanName(member.getName().substring(2))
         : null;
   }
 
@@ -152,7 +152,7 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
     JsonTypeInfo typeInfo = type.getAnnotation(JsonTypeInfo.class);
     return typeInfo != null
             && typeInfo.include() == JsonTypeInfo.As.PROPERTY
-            && !CodecVersion.isFirstStrict(config)
+            && !CodecRules.isFirstStrict(config)
             && (hasTypeIdField(config, type, type.getRawType(), typeInfo.property())
                 || isRequiredBySubtypes(config, type, typeInfo.property()))
         ? new JacksonAnnotationIntrospector()
@@ -229,13 +229,9 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
     return typeIds.allMatch(names::contains);
   }
 
-  private static boolean isKotlinClass(Class<?> type) {
-    return KotlinNullability.findMetadata(type) != null;
-  }
-
   private static @Nullable PropertyName findJavaBeanName(AnnotatedField field) {
-    return isNamedAsItsGetter(field) && isKotlinClass(field.getDeclaringClass())
-        ? PropertyName.construct(removeIsPrefix(field.getName()))
+    return isNamedAsItsGetter(field) && KotlinClasses.isKotlinClass(field.getDeclaringClass())
+        ? PropertyName.construct(toBeanName(field.getName().substring(2)))
         : null;
   }
 
@@ -248,8 +244,8 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
   }
 
   /** Converts all leading capitals to lower case, as Jackson does for a getter. */
-  private static String removeIsPrefix(String name) {
-    char[] rest = name.substring(2).toCharArray();
+  static String toBeanName(String name) {
+    char[] rest = name.toCharArray();
     for (int index = 0; index < rest.length && Character.isUpperCase(rest[index]); index++) {
       rest[index] = Character.toLowerCase(rest[index]);
     }

@@ -142,9 +142,7 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
       }
     }
     for (Property property : failedProperties) {
-      TokenBuffer json = values.get(property);
-      DeferredChecks.runCheck(
-          context, json, () -> property.assignBufferedValue(context, bean, json));
+      property.assignBufferedValue(context, bean, values.get(property));
     }
   }
 
@@ -156,7 +154,7 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
     private final boolean required;
 
     /** Null unless the property has only a getter. */
-    private final transient SetterlessProperties.@Nullable Mutator mutator;
+    private final transient @Nullable PropertyMutator mutator;
 
     Property(SettableBeanProperty delegate, int index, boolean required) {
       this(delegate, index, required, null);
@@ -166,7 +164,7 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
         SettableBeanProperty delegate,
         int index,
         boolean required,
-        SetterlessProperties.@Nullable Mutator mutator) {
+        @Nullable PropertyMutator mutator) {
       super(delegate);
       this.index = index;
       this.required = required;
@@ -230,12 +228,24 @@ final class FieldTrackingDeserializer extends DelegatingDeserializer {
     }
 
     private void handleAbsence(DeserializationContext context, Object bean) throws IOException {
+      if (mutator != null) {
+        try {
+          mutator.handleAbsence();
+        } catch (UnsupportedClassException e) {
+          throw JsonMappingException.wrapWithPath(e, bean, getName());
+        }
+        return;
+      }
       if (required) {
         throw RequiredFields.createMissingFieldError(context, this);
       }
       if (RequiredFields.OPTIONAL_TYPES.contains(getType().getRawClass())
           && getMember().getDeclaringClass().isInstance(bean)) {
         delegate.set(bean, context.findRootValueDeserializer(getType()).getNullValue(context));
+      } else if (JsonNullables.isJsonNullable(getType())
+          && CodecRules.hasCurrentVersion(context.getConfig())
+          && getMember().getDeclaringClass().isInstance(bean)) {
+        delegate.set(bean, JsonNullables.createUndefined(getType()));
       }
     }
   }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields that hold the state of a class, including inherited ones but no transient ones. */
-final class InstanceFields {
+public final class InstanceFields {
   private record Layout(List<Field> fields, List<Field> transientFields, boolean accessible) {}
 
   private static final ClassValue<Layout> LAYOUTS =
@@ -23,7 +23,7 @@ final class InstanceFields {
             for (Field field : owner.getDeclaredFields()) {
               if (!Modifier.isStatic(field.getModifiers()) && !field.isSynthetic()) {
                 field.setAccessible(true);
-                (Modifier.isTransient(field.getModifiers()) ? transientFields : fields).add(field);
+                (isTransient(field) ? transientFields : fields).add(field);
               }
             }
           }
@@ -43,13 +43,13 @@ final class InstanceFields {
     return LAYOUTS.get(type).fields();
   }
 
-  static Stream<Field> listWithTransient(Class<?> type) {
+  public static Stream<Field> listWithTransient(Class<?> type) {
     Layout layout = LAYOUTS.get(type);
     return Stream.concat(layout.transientFields().stream(), layout.fields().stream());
   }
 
-  /** Reads a {@code field} that this class has listed. */
-  static @Nullable Object getValue(Field field, Object owner) {
+  /** Reads an accessible {@code field}, as are those that this class has listed. */
+  public static @Nullable Object getValue(Field field, @Nullable Object owner) {
     try {
       return field.get(owner);
     } catch (IllegalAccessException e) {
@@ -68,7 +68,16 @@ final class InstanceFields {
 
   static boolean isExcluded(Field field) {
     JsonIgnore ignore = field.getAnnotation(JsonIgnore.class);
-    return Modifier.isTransient(field.getModifiers()) || (ignore != null && ignore.value());
+    return isTransient(field) || (ignore != null && ignore.value());
+  }
+
+  private static boolean isTransient(Field field) {
+    return Modifier.isTransient(field.getModifiers()) || isLazyDelegate(field);
+  }
+
+  /** Returns whether {@code field} is the cache of a Kotlin property that is {@code by lazy}. */
+  static boolean isLazyDelegate(Field field) {
+    return field.getName().endsWith("$delegate") && field.getType().getName().equals("kotlin.Lazy");
   }
 
   /** Matches as accessors do, whose names lose the case of leading letters and the prefix "is". */

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -53,7 +54,7 @@ public final class ObjectGraphs {
       }
       try {
         Collection<?> references =
-            isOfJdkClass(object) ? ValueComparison.listContents(object) : listReferences(object);
+            isOfJdkClass(object) ? listContents(object) : listReferences(object);
         if (references != null) {
           references.stream()
               .limit(maxCount - objects.size())
@@ -74,7 +75,10 @@ public final class ObjectGraphs {
     if (first == second) {
       return true;
     }
-    if (first == null || second == null || first.getClass() != second.getClass()) {
+    if (first == null
+        || second == null
+        || first.getClass() != second.getClass()
+        || Constants.isConstant(first)) {
       return false;
     }
     if (counterparts.containsKey(first)) {
@@ -109,10 +113,22 @@ public final class ObjectGraphs {
     }
     return object instanceof Map<?, ?> map
         ? Stream.concat(map.keySet().stream(), map.values().stream()).toList()
-        : ValueComparison.listContents(object);
+        : listContents(object);
   }
 
   static boolean isOfJdkClass(Object object) {
     return object.getClass().getPackageName().startsWith("java.");
+  }
+
+  /** Returns null unless {@code value} is one of the JDK's kinds of container. */
+  static @Nullable Collection<?> listContents(Object value) {
+    return switch (value) {
+      case Collection<?> collection -> collection;
+      case Map<?, ?> map -> map.values();
+      case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
+      case Optional<?> optional -> optional.stream().toList();
+      case Object[] array -> Arrays.asList(array);
+      default -> null;
+    };
   }
 }

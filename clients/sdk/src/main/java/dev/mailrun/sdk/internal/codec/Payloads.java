@@ -47,11 +47,40 @@ public final class Payloads {
    */
   public static Payload encodeUnchanged(PayloadCodec codec, @Nullable Object value, Type type) {
     Payload payload = encode(codec, value, type);
-    String difference = ValueComparison.findTransferDifference(codec, value);
+    String difference =
+        ThreadRules.<@Nullable String>callWithRules(
+            CodecRules.CURRENT, () -> findTransferDifference(codec, value));
     if (difference != null) {
       throw new IllegalArgumentException("Cannot encode the value without a change: " + difference);
     }
     return payload;
+  }
+
+  /** Describes what a reader with the class of {@code value} would get changed, or returns null. */
+  public static @Nullable String findTransferDifference(
+      PayloadCodec codec, @Nullable Object value) {
+    return value == null || isExactValue(codec, value, value.getClass())
+        ? null
+        : ValueComparison.findTransferDifference(codec, value);
+  }
+
+  /**
+   * Returns whether {@code value} is known to decode unchanged as {@code type}, without a round
+   * trip.
+   */
+  public static boolean isExactValue(PayloadCodec codec, Object value, Type type) {
+    return codec.equals(JacksonCodec.DEFAULT)
+        && value.getClass() == type
+        && ExactRecords.isExactValue(value);
+  }
+
+  /**
+   * Returns whether all strict versions of {@code codec} are known to decode {@code type} alike.
+   */
+  public static boolean isExactType(PayloadCodec codec, Type type) {
+    return codec.equals(JacksonCodec.DEFAULT)
+        && type instanceof Class<?> rawType
+        && ExactRecords.isExactType(rawType);
   }
 
   /** Decodes {@code payload} with the default codec. */

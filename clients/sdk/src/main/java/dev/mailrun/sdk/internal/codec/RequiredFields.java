@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.PropertyName;
@@ -39,12 +40,15 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a missing field an error, unless its type is {@code Optional}, it has an annotation named
- * {@code Nullable}, or {@link JsonInclude} lets a writer omit it.
+ * {@code Nullable}, its Kotlin declaration lets it be absent, or {@link JsonInclude} lets a writer
+ * omit it.
  */
 final class RequiredFields extends BeanDeserializerModifier {
   static final Set<Class<?>> OPTIONAL_TYPES =
@@ -60,6 +64,7 @@ final class RequiredFields extends BeanDeserializerModifier {
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
     Set<Integer> requiredParameterIndexes = new HashSet<>();
+    Set<Integer> omittableParameterIndexes = new HashSet<>();
     List<BeanPropertyDefinition> definitions = description.findProperties();
     BeanDescription valueDescription =
         builder.getBuildMethod() == null
@@ -69,13 +74,13 @@ final class RequiredFields extends BeanDeserializerModifier {
       SettableBeanProperty property = builder.findProperty(definition.getFullName());
       int index = findTrackingIndex(definitions, definition);
       if (property == null) {
-        SetterlessProperties.Mutator mutator =
+        PropertyMutator mutator =
             builder.getBuildMethod() != null
+                    || usesDelegate(builder.getValueInstantiator())
                     || builder.hasIgnorable(definition.getName())
                     || TransientProperties.isTransient(description.getBeanClass(), definition)
                 ? null
-                : SetterlessProperties.findMutator(
-                    config, description, definition, !usesDelegate(builder.getValueInstantiator()));
+                : SetterlessProperties.findMutator(config, description, definition);
         if (mutator == null) {
           // A getter without a field writes a derived value, whose loss changes nothing.
           builder.addIgnorable(definition.getName());
@@ -87,11 +92,14 @@ final class RequiredFields extends BeanDeserializerModifier {
                   false,
                   mutator));
         }
-      } else if (listAnnotationNames(definition).noneMatch(INDIRECT_ANNOTATIONS::contains)) {
+      } else if (listAnnotations(definition)
+          .noneMatch(
+              annotation ->
+                  INDIRECT_ANNOTATIONS.contains(annotation.annotationType().getSimpleName()))) {
         boolean required =
             !isOptional(config, description, definition)
                 && !builder.hasIgnorable(definition.getName())
-                && !isWrittenByAnyGetter(description, definition)
+                && !isWrittenByAnyGetter(description, definition.getInternalName())
                 && !TransientProperties.isTransient(valueDescription.getBeanClass(), definition)
                 && (builder.getBuildMethod() == null
                     || isRequiredByBuiltClass(config, valueDescription, definitions, definition));
@@ -100,6 +108,8 @@ final class RequiredFields extends BeanDeserializerModifier {
               new FieldTrackingDeserializer.Property(property, index, required), true);
         } else if (required) {
           requiredParameterIndexes.add(property.getCreatorIndex());
+        } else if (mayBeOmitted(config, description, definition)) {
+          omittableParameterIndexes.add(property.getCreatorIndex());
         }
       }
     }
@@ -115,11 +125,23 @@ final class RequiredFields extends BeanDeserializerModifier {
       // FieldIntrospector passes the type ID to every subtype if one of them needs it.
       builder.addIgnorable(typeInfo.property());
     }
-    // Only Jackson's Kotlin module knows the defaults and the nullability of Kotlin parameters.
-    if (builder.getValueInstantiator().canCreateFromObjectWith()
-        && !builder.getValueInstantiator().getClass().getName().contains(".kotlin.")) {
+    ValueInstantiator instantiator = builder.getValueInstantiator();
+    // Jackson's Kotlin module applies the defaults and the nullability of parameters itself.
+    if (instantiator.canCreateFromObjectWith()
+        && !instantiator.getClass().getName().contains(".kotlin.")) {
+      KotlinClass.Creator creator =
+          KotlinIntrospector.isActive(config) && instantiator.getWithArgsCreator() != null
+              ? KotlinClasses.findCreator(instantiator.getWithArgsCreator().getMember())
+              : null;
       builder.setValueInstantiator(
-          new CheckingInstantiator(builder.getValueInstantiator(), requiredParameterIndexes));
+          creator == null
+              ? new CheckingInstantiator(instantiator, requiredParameterIndexes)
+              // A writer omits the values that a constructor without parameters assigns.
+              : new KotlinInstantiator(
+                  instantiator,
+                  creator,
+                  requiredParameterIndexes,
+                  instantiator.canCreateUsingDefault() ? Set.of() : omittableParameterIndexes));
     }
     return builder;
   }
@@ -156,10 +178,8 @@ final class RequiredFields extends BeanDeserializerModifier {
   }
 
   /** The entries of such a map are keys of its owner, so its own name is never in the JSON. */
-  private static boolean isWrittenByAnyGetter(
-      BeanDescription description, BeanPropertyDefinition property) {
+  static boolean isWrittenByAnyGetter(BeanDescription description, String name) {
     AnnotatedClass type = description.getClassInfo();
-    String name = property.getInternalName();
     return Stream.<AnnotatedMember>concat(
             StreamSupport.stream(type.fields().spliterator(), false),
             StreamSupport.stream(type.memberMethods().spliterator(), false))
@@ -221,30 +241,74 @@ final class RequiredFields extends BeanDeserializerModifier {
 
   static boolean isOptional(
       DeserializationConfig config, BeanDescription description, BeanPropertyDefinition property) {
-    Class<?> type = property.getRawPrimaryType();
+    JavaType type = property.getPrimaryType();
+    return mayBeOmitted(config, description, property)
+        || OPTIONAL_TYPES.contains(type.getRawClass())
+        || (type.isReferenceType() && !type.isTypeOrSubTypeOf(AtomicReference.class))
+        || (JsonNullables.isJsonNullable(type) && CodecRules.hasCurrentVersion(config))
+        || listAnnotations(property).anyMatch(RequiredFields::declaresOptional)
+        || (CodecRules.hasCurrentVersion(config)
+            && isNullableInKotlin(property.getPrimaryMember()));
+  }
+
+  /**
+   * Recognizes any {@code @Nullable}, and what OpenAPI Generator writes for an optional property.
+   */
+  private static boolean declaresOptional(Annotation annotation) {
+    Class<? extends Annotation> type = annotation.annotationType();
+    return type.getSimpleName().equals("Nullable")
+        || (type.getName().equals("io.swagger.v3.oas.annotations.media.Schema")
+            && Arrays.stream(type.getDeclaredMethods())
+                .filter(element -> element.getName().equals("requiredMode"))
+                .anyMatch(
+                    element ->
+                        Reflection.invokeMethod(element, annotation)
+                            .toString()
+                            .equals("NOT_REQUIRED")));
+  }
+
+  private static boolean isNullableInKotlin(@Nullable AnnotatedMember member) {
+    KotlinClass.DeclaredType type =
+        member == null ? null : KotlinIntrospector.findDeclaredType(member);
+    return type != null && type.isMarkedNullable();
+  }
+
+  private static boolean mayBeOmitted(
+      DeserializationConfig config, BeanDescription description, BeanPropertyDefinition property) {
     JsonInclude.Value inclusion =
         JsonInclude.Value.mergeAll(
             config.getDefaultPropertyInclusion(),
             description.findPropertyInclusion(JsonInclude.Value.empty()),
             config.getAnnotationIntrospector().findPropertyInclusion(property.getPrimaryMember()));
-    boolean mayBeOmitted =
-        switch (inclusion.getValueInclusion()) {
-          case ALWAYS, USE_DEFAULTS -> false;
-          case NON_NULL, NON_ABSENT, NON_EMPTY -> !type.isPrimitive();
-          case NON_DEFAULT, CUSTOM -> true;
-        };
-    return mayBeOmitted
-        || OPTIONAL_TYPES.contains(type)
-        || listAnnotationNames(property).anyMatch("Nullable"::equals);
+    return switch (inclusion.getValueInclusion()) {
+      case ALWAYS, USE_DEFAULTS -> false;
+      case NON_NULL, NON_ABSENT, NON_EMPTY -> !property.getRawPrimaryType().isPrimitive();
+      case NON_DEFAULT, CUSTOM -> true;
+    };
   }
 
-  private static Stream<String> listAnnotationNames(BeanPropertyDefinition property) {
+  /** Returns the value of {@code parameter}, or what stands for an absent one. */
+  static @Nullable Object getArgument(
+      DeserializationContext context,
+      SettableBeanProperty parameter,
+      PropertyValueBuffer buffer,
+      boolean isRequired)
+      throws JsonMappingException {
+    if (buffer.hasParameter(parameter) || parameter.getInjectableValueId() != null) {
+      return buffer.getParameter(parameter);
+    }
+    if (isRequired) {
+      throw createMissingFieldError(context, parameter);
+    }
+    Class<?> type = parameter.getType().getRawClass();
+    return type.isPrimitive() ? ClassUtil.defaultValue(type) : buffer.getParameter(parameter);
+  }
+
+  private static Stream<Annotation> listAnnotations(BeanPropertyDefinition property) {
     return Stream.of(property.getPrimaryMember(), property.getField(), property.getGetter())
         .filter(Objects::nonNull)
         .flatMap(RequiredFields::listAnnotatedElements)
-        .flatMap(element -> Arrays.stream(element.getAnnotations()))
-        .map(Annotation::annotationType)
-        .map(Class::getSimpleName);
+        .flatMap(element -> Arrays.stream(element.getAnnotations()));
   }
 
   /** Includes the member's type, where type annotations such as JSpecify's are stored. */
@@ -280,16 +344,8 @@ final class RequiredFields extends BeanDeserializerModifier {
         throws IOException {
       var arguments = new Object[parameters.length];
       for (int index = 0; index < parameters.length; index++) {
-        SettableBeanProperty parameter = parameters[index];
-        Class<?> type = parameter.getType().getRawClass();
-        if (buffer.hasParameter(parameter) || parameter.getInjectableValueId() != null) {
-          arguments[index] = buffer.getParameter(parameter);
-        } else if (requiredIndexes.contains(index)) {
-          throw createMissingFieldError(context, parameter);
-        } else {
-          arguments[index] =
-              type.isPrimitive() ? ClassUtil.defaultValue(type) : buffer.getParameter(parameter);
-        }
+        arguments[index] =
+            getArgument(context, parameters[index], buffer, requiredIndexes.contains(index));
       }
       return delegate().createFromObjectWith(context, arguments);
     }

@@ -27,7 +27,10 @@ final class SetTypeResolver extends AbstractTypeResolver {
 
   @Override
   public @Nullable JavaType findTypeMapping(DeserializationConfig config, JavaType type) {
-    if (!CodecVersion.isFirstStrict(config)) {
+    if (!CodecRules.isFirstStrict(config)) {
+      if (type.isTypeOrSubTypeOf(Set.class)) {
+        SharedSets.noteSetType();
+      }
       Class<?> orderedClass = ORDERED_CLASSES.get(type.getRawClass());
       return orderedClass == null ? null : config.constructSpecializedType(type, orderedClass);
     }

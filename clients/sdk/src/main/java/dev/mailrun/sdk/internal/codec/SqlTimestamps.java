@@ -65,7 +65,7 @@ final class SqlTimestamps {
     public JsonDeserializer<?> modifyDeserializer(
         DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
       return isTimestamp(description.getBeanClass())
-              && !CodecVersion.isFirstStrict(config)
+              && !CodecRules.isFirstStrict(config)
               && standard.getDelegatee() instanceof DateDeserializers.TimestampDeserializer
           ? new Deserializer(standard)
           : standard;

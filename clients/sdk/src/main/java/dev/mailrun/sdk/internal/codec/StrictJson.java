@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -22,25 +23,28 @@ import com.fasterxml.jackson.databind.ser.std.StdKeySerializers;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import dev.mailrun.protocol.Limits;
+import java.io.IOException;
 import java.time.ZonedDateTime;
 
 /** The settings under which Jackson returns what was written, or throws. */
 public final class StrictJson {
   private StrictJson() {}
 
-  public static JsonMapper.Builder createMapperBuilder() {
+  static JsonFactory createFactory() {
     // Whatever fits into a payload must be readable.
     var readLimits =
         StreamReadConstraints.builder()
             .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)
             .maxNameLength(Limits.MAX_PAYLOAD_BYTES)
             .build();
-    JsonFactory factory = JsonFactory.builder().streamReadConstraints(readLimits).build();
-    return new JsonMapper.Builder(new VersionedMapper(factory))
+    return JsonFactory.builder().streamReadConstraints(readLimits).build();
+  }
+
+  public static JsonMapper.Builder createMapperBuilder() {
+    return new JsonMapper.Builder(new VersionedMapper(createFactory()))
         .addModules(new JavaTimeModule(), new Jdk8Module(), new StrictModule())
         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
         .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
-        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
         .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
         .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
         .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -65,10 +69,16 @@ public final class StrictJson {
     return mapper.getRegisteredModuleIds().contains(StrictModule.class.getName());
   }
 
-  /** Returns a copy of {@code mapper} that decodes as {@link CodecVersion#FIRST_STRICT}. */
-  static ObjectMapper copyAsFirstStrict(ObjectMapper mapper) {
-    ObjectMapper copy = mapper.copy();
-    return copy.setConfig(CodecVersion.toFirstStrict(copy.getDeserializationConfig()));
+  /**
+   * Throws if text follows the root value. Jackson's FAIL_ON_TRAILING_TOKENS would also fail a
+   * deserializer that reads a nested value through its parser.
+   */
+  public static void refuseTrailingTokens(JsonParser parser) throws IOException {
+    JsonToken token = parser.nextToken();
+    if (token != null) {
+      throw new JsonParseException(
+          parser, "Trailing token (of type " + token + ") found after value");
+    }
   }
 
   /** Returns false for a serializer that an application or a module has for a specific class. */
@@ -108,9 +118,18 @@ public final class StrictJson {
     public void setupModule(SetupContext context) {
       super.setupModule(context);
       context.insertAnnotationIntrospector(new FieldIntrospector());
+      context.insertAnnotationIntrospector(new Jackson3Guard());
+      if (Jackson3Guard.HAS_JACKSON_3) {
+        context.appendAnnotationIntrospector(Jackson3Introspector.create());
+      }
+      context.appendAnnotationIntrospector(new KotlinIntrospector());
+      context.appendAnnotationIntrospector(new DeclarationIntrospector());
       context.addValueInstantiators(new ConstructorlessInstantiators());
       context.addAbstractTypeResolver(new SetTypeResolver());
       // Later modifiers are applied first.
+      context.addBeanDeserializerModifier(new JsonNullables.DeserializerModifier());
+      context.addBeanDeserializerModifier(new Constants());
+      context.addBeanDeserializerModifier(new ValueShapes.DeserializerModifier());
       context.addBeanDeserializerModifier(new RecordDeserializer.Modifier());
       context.addBeanDeserializerModifier(new RequiredFields());
       context.addBeanDeserializerModifier(new ExactNumbers());
@@ -119,6 +138,8 @@ public final class StrictJson {
       context.addBeanDeserializerModifier(new SqlTimestamps.DeserializerModifier());
       context.addBeanDeserializerModifier(new TextualTimes());
       context.addBeanSerializerModifier(new SqlTimestamps.SerializerModifier());
+      context.addBeanSerializerModifier(new JsonNullables.SerializerModifier());
+      context.addBeanSerializerModifier(new ValueShapes.SerializerModifier());
       context.addBeanSerializerModifier(new TypeIds());
       context.addBeanSerializerModifier(new TransientProperties());
       context.addDeserializationProblemHandler(new UnknownNullFieldHandler());

@@ -151,7 +151,7 @@ final class TextualTimes extends BeanDeserializerModifier {
           || (property.getAnnotation(JsonFormat.class) == null && !format.hasPattern())) {
         return newDelegatingInstance(contextual);
       }
-      return CodecVersion.isFirstStrict(context.getConfig())
+      return CodecRules.isFirstStrict(context.getConfig())
           ? contextual
           : new CheckingDeserializer(
               contextual,

@@ -63,20 +63,23 @@ final class TransientProperties extends BeanSerializerModifier {
         || getter.hasAnnotation(JsonRawValue.class)) {
       return null;
     }
+    return InstanceFields.listWithTransient(type)
+        .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
+        .filter(field -> InstanceFields.hasName(field, property.getInternalName()))
+        .filter(field -> hasJsonOfGetter(field, getter))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether the type of {@code field} can hold the JSON that {@code getter} writes. */
+  static boolean hasJsonOfGetter(Field field, AnnotatedMember getter) {
     JavaType written =
         getter.getType().isReferenceType()
             ? getter.getType().getReferencedType()
             : getter.getType();
-    return InstanceFields.listWithTransient(type)
-        .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
-        .filter(field -> InstanceFields.hasName(field, property.getInternalName()))
-        .filter(
-            field ->
-                field.getType() == getter.getRawType()
-                    || generalizeClass(written.getRawClass())
-                        .isAssignableFrom(generalizeClass(field.getType())))
-        .findFirst()
-        .orElse(null);
+    return field.getType() == getter.getRawType()
+        || generalizeClass(written.getRawClass())
+            .isAssignableFrom(generalizeClass(field.getType()));
   }
 
   /** Maps classes that have the same JSON to one class. */

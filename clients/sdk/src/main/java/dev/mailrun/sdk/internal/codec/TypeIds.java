@@ -12,9 +12,11 @@ import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.ser.PropertyWriter;
 import com.fasterxml.jackson.databind.ser.ResolvableSerializer;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +86,11 @@ final class TypeIds extends BeanSerializerModifier {
     @Override
     public JsonSerializer<Object> unwrappingSerializer(NameTransformer transformer) {
       return delegate.unwrappingSerializer(transformer);
+    }
+
+    @Override
+    public Iterator<PropertyWriter> properties() {
+      return delegate.properties();
     }
 
     @Override

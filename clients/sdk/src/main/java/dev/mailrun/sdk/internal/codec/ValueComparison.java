@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.NumericNode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.mailrun.sdk.EncodedValue;
-import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import java.io.IOException;
 import java.lang.reflect.Array;
@@ -99,13 +98,16 @@ public final class ValueComparison {
   }
 
   private final Mode mode;
-  private final PayloadCodec codec;
+
+  /** Null in {@link Mode#STATE}. */
+  private final @Nullable PayloadCodec codec;
+
   private final @Nullable MappedFields mappedFields;
 
-  private ValueComparison(Mode mode, PayloadCodec codec) {
+  private ValueComparison(Mode mode, @Nullable PayloadCodec codec) {
     this.mode = mode;
     this.codec = codec;
-    this.mappedFields = mode == Mode.STATE ? null : VersionedCodec.findMappedFields(codec);
+    this.mappedFields = codec == null ? null : VersionedCodec.findMappedFields(codec);
   }
 
   /**
@@ -128,8 +130,7 @@ public final class ValueComparison {
       return null;
     }
     var comparison = new ValueComparison(Mode.TRANSFERRED, codec);
-    return VersionedCodec.<@Nullable String>decodeAsCurrent(
-        () -> comparison.finishComparison(comparison.compareWithOwnCopy(value)));
+    return comparison.finishComparison(comparison.compareWithOwnCopy(value));
   }
 
   /**
@@ -137,8 +138,7 @@ public final class ValueComparison {
    * and those of the JDK that are not values, such as locks and exceptions.
    */
   public static @Nullable String findStateDifference(Object expected, Object actual) {
-    return new ValueComparison(Mode.STATE, JacksonCodec.DEFAULT)
-        .describeDifference(expected, actual);
+    return new ValueComparison(Mode.STATE, null).describeDifference(expected, actual);
   }
 
   private @Nullable String describeDifference(@Nullable Object expected, @Nullable Object actual) {
@@ -181,6 +181,9 @@ public final class ValueComparison {
           ? null
           : compareText(expected, actual);
     }
+    if (isJackson3Tree(expected) && isJackson3Tree(actual)) {
+      return String.valueOf(expected).equals(String.valueOf(actual)) ? null : " changes its JSON";
+    }
     if (mode == Mode.TRANSFERRED && isJsonNull(expected) && isJsonNull(actual)) {
       return null;
     }
@@ -218,7 +221,12 @@ public final class ValueComparison {
   private static boolean isJsonNull(@Nullable Object value) {
     return value == null
         || value instanceof NullNode
+        || (isJackson3Tree(value) && value.toString().equals("null"))
         || (value instanceof Optional<?> optional && optional.isEmpty());
+  }
+
+  private static boolean isJackson3Tree(@Nullable Object value) {
+    return value != null && value.getClass().getPackageName().equals("tools.jackson.databind.node");
   }
 
   /** A double has an exponent where the decoded decimal has none. */
@@ -236,7 +244,7 @@ public final class ValueComparison {
     if (mappedFields == null || value == null || value instanceof JsonNode) {
       return true;
     }
-    if (value instanceof Object[] || listContents(value) != null) {
+    if (value instanceof Object[] || ObjectGraphs.listContents(value) != null) {
       return false;
     }
     MappedFields.Layout layout = mappedFields.getLayout(value.getClass());
@@ -254,12 +262,14 @@ public final class ValueComparison {
 
   private @Nullable String compareWithOwnCopy(@Nullable Object value) {
     if (value == null
+        || codec == null
         || value instanceof EncodedValue
         || value instanceof Enum
-        || value instanceof JsonNode) {
+        || value instanceof JsonNode
+        || isJackson3Tree(value)) {
       return null;
     }
-    Collection<?> contents = listContents(value);
+    Collection<?> contents = ObjectGraphs.listContents(value);
     if (contents != null && !hasAddedFields(value.getClass())) {
       return contents.stream()
           .map(this::compareWithOwnCopy)
@@ -284,18 +294,6 @@ public final class ValueComparison {
         copy != null && copy.getClass() == value.getClass() ? compare(value, copy) : null;
     decodedClass = outerClass;
     return difference;
-  }
-
-  /** Returns null unless {@code value} is one of the JDK's kinds of container. */
-  static @Nullable Collection<?> listContents(Object value) {
-    return switch (value) {
-      case Collection<?> collection -> collection;
-      case Map<?, ?> map -> map.values();
-      case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
-      case Optional<?> optional -> optional.stream().toList();
-      case Object[] array -> Arrays.asList(array);
-      default -> null;
-    };
   }
 
   /** A container class with an array implements its own storage, whose capacity may differ. */

@@ -2,21 +2,30 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.base.ParserBase;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.InjectableValues;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.CacheProvider;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
 import com.fasterxml.jackson.databind.deser.DeserializerFactory;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.ser.DefaultSerializerProvider;
+import com.fasterxml.jackson.databind.ser.SerializerFactory;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A mapper that, like its readers, decodes by the rules that {@link VersionedCodec} has set for the
- * calling thread. An application's codec may call it directly.
+ * A mapper that, like its readers and writers, follows the {@link ThreadRules}. An application's
+ * codec may call it directly. Each of the rules has its own cache of serializers and deserializers.
  */
 final class VersionedMapper extends JsonMapper {
   private static final long serialVersionUID = 1;
@@ -24,6 +33,7 @@ final class VersionedMapper extends JsonMapper {
   VersionedMapper(JsonFactory factory) {
     super(factory);
     _deserializationContext = new Context(_deserializationContext);
+    _serializerProvider = new Provider(_serializerProvider);
   }
 
   private VersionedMapper(VersionedMapper source) {
@@ -35,10 +45,20 @@ final class VersionedMapper extends JsonMapper {
     return new VersionedMapper(this);
   }
 
+  /** Jackson's Kotlin module takes the place of {@link KotlinIntrospector}. */
+  @Override
+  public ObjectMapper registerModule(com.fasterxml.jackson.databind.Module module) {
+    if (module.getClass().getName().startsWith("com.fasterxml.jackson.module.kotlin.")) {
+      setConfig(CodecRules.removeIntrospectors(_deserializationConfig, KotlinIntrospector.class));
+      setConfig(CodecRules.removeIntrospectors(_serializationConfig, KotlinIntrospector.class));
+    }
+    return super.registerModule(module);
+  }
+
   /** Jackson's own conversion bypasses {@link Context#readRootValue}. */
   @Override
   protected Object _convert(Object value, JavaType type) {
-    if (!needsEarlierRules(_deserializationConfig)) {
+    if (findOtherRules(_deserializationConfig) == null) {
       return super._convert(value, type);
     }
     try (var tokens = new TokenBuffer(this, false)) {
@@ -49,19 +69,84 @@ final class VersionedMapper extends JsonMapper {
     }
   }
 
-  private static boolean needsEarlierRules(DeserializationConfig config) {
-    return !CodecVersion.isFirstStrict(config) && VersionedCodec.needsFirstStrict();
+  /** Returns null if the thread needs no other rules than those of {@code config}. */
+  private static @Nullable CodecRules findOtherRules(MapperConfig<?> config) {
+    if (!CodecRules.of(config).equals(CodecRules.CURRENT)) {
+      return null;
+    }
+    CodecRules rules = ThreadRules.selectRules();
+    return rules.equals(CodecRules.CURRENT) ? null : rules;
+  }
+
+  private static final class Provider extends DefaultSerializerProvider {
+    private static final long serialVersionUID = 1;
+
+    private final transient Map<CodecRules, DefaultSerializerProvider> providersByRules =
+        new ConcurrentHashMap<>();
+
+    Provider(DefaultSerializerProvider source) {
+      super(source);
+    }
+
+    private Provider(Provider source, CacheProvider cacheProvider) {
+      super(source, cacheProvider);
+    }
+
+    @Override
+    public DefaultSerializerProvider copy() {
+      return new Provider(this);
+    }
+
+    @Override
+    public DefaultSerializerProvider withCaches(CacheProvider cacheProvider) {
+      return new Provider(this, cacheProvider);
+    }
+
+    @Override
+    public DefaultSerializerProvider createInstance(
+        SerializationConfig config, SerializerFactory factory) {
+      CodecRules rules = findOtherRules(config);
+      return rules == null
+          ? new Instance(this, config, factory)
+          : new Instance(
+              providersByRules.computeIfAbsent(rules, unused -> copy()),
+              rules.applyTo(config),
+              factory);
+    }
+  }
+
+  /** Serves one encoding, with the cache of its source. */
+  private static final class Instance extends DefaultSerializerProvider {
+    private static final long serialVersionUID = 1;
+
+    Instance(SerializerProvider source, SerializationConfig config, SerializerFactory factory) {
+      super(source, config, factory);
+    }
+
+    @Override
+    public DefaultSerializerProvider createInstance(
+        SerializationConfig config, SerializerFactory factory) {
+      return new Instance(this, config, factory);
+    }
+
+    @Override
+    public DefaultSerializerProvider withCaches(CacheProvider cacheProvider) {
+      throw new UnsupportedOperationException("only a mapper's own provider has caches");
+    }
   }
 
   private static final class Context extends DefaultDeserializationContext {
     private static final long serialVersionUID = 1;
 
-    /** Has the same settings, but its own cache, because deserializers depend on the rules. */
-    private final DefaultDeserializationContext firstStrictContext;
+    /** Jackson's own context, with the same settings. */
+    private final DefaultDeserializationContext standard;
 
-    Context(DefaultDeserializationContext firstStrictContext) {
-      super(firstStrictContext);
-      this.firstStrictContext = firstStrictContext;
+    private final transient Map<CodecRules, DefaultDeserializationContext> contextsByRules;
+
+    Context(DefaultDeserializationContext standard) {
+      super(standard);
+      this.standard = standard;
+      this.contextsByRules = new ConcurrentHashMap<>();
     }
 
     private Context(
@@ -70,22 +155,23 @@ final class VersionedMapper extends JsonMapper {
         @Nullable JsonParser parser,
         @Nullable InjectableValues values) {
       super(source, config, parser, values);
-      this.firstStrictContext = source.firstStrictContext;
+      this.standard = source.standard;
+      this.contextsByRules = source.contextsByRules;
     }
 
     @Override
     public DefaultDeserializationContext copy() {
-      return new Context(firstStrictContext.copy());
+      return new Context(standard.copy());
     }
 
     @Override
     public DefaultDeserializationContext with(DeserializerFactory factory) {
-      return new Context(firstStrictContext.with(factory));
+      return new Context(standard.with(factory));
     }
 
     @Override
     public DefaultDeserializationContext withCaches(CacheProvider cacheProvider) {
-      return new Context(firstStrictContext.withCaches(cacheProvider));
+      return new Context(standard.withCaches(cacheProvider));
     }
 
     @Override
@@ -103,15 +189,26 @@ final class VersionedMapper extends JsonMapper {
     public Object readRootValue(
         JsonParser parser, JavaType type, JsonDeserializer<Object> deserializer, Object target)
         throws IOException {
-      if (!needsEarlierRules(_config)) {
-        return super.readRootValue(parser, type, deserializer, target);
+      CodecRules rules = findOtherRules(_config);
+      Object value;
+      if (rules == null) {
+        value = super.readRootValue(parser, type, deserializer, target);
+        if (CodecRules.of(_config).equals(CodecRules.CURRENT)) {
+          SharedSets.inspectValue(type, value);
+        }
+      } else {
+        DefaultDeserializationContext context =
+            contextsByRules
+                .computeIfAbsent(rules, unused -> standard.copy())
+                .createInstance(rules.applyTo(_config), parser, _injectableValues);
+        value =
+            context.readRootValue(parser, type, context.findRootValueDeserializer(type), target);
+        context.checkUnresolvedObjectId();
       }
-      DefaultDeserializationContext context =
-          firstStrictContext.createInstance(
-              CodecVersion.toFirstStrict(_config), parser, _injectableValues);
-      Object value =
-          context.readRootValue(parser, type, context.findRootValueDeserializer(type), target);
-      context.checkUnresolvedObjectId();
+      // A deserializer that reads a nested value through its parser also gets here.
+      if (parser instanceof ParserBase && parser.getParsingContext().inRoot()) {
+        StrictJson.refuseTrailingTokens(parser);
+      }
       return value;
     }
   }

@@ -53,7 +53,7 @@ final class CommitBuffer {
   private @Nullable UnreadEventPolicy policy;
 
   CommitBuffer(Task task, UnreadEventPolicy policy, CodecRecord codec) {
-    this.unrecordedCodec = task.hasCodec() ? null : codec;
+    this.unrecordedCodec = task.getCodec().getVersion() < codec.getVersion() ? codec : null;
     this.runId = task.getRunId();
     this.instanceId = task.getInstanceId();
     this.generation = task.getGeneration();
@@ -98,6 +98,11 @@ final class CommitBuffer {
       splitIndexes.set(entries.size());
       undecodableBytes = costBytes;
     }
+  }
+
+  /** Returns whether the commits carry a later {@link CodecRecord} than {@code task} has. */
+  boolean raisesCodecVersion(Task task) {
+    return unrecordedCodec != null && task.getCodec().getVersion() < unrecordedCodec.getVersion();
   }
 
   void markStepStarted() {

@@ -13,6 +13,8 @@ import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.internal.codec.UnsupportedClassException;
+import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * also parks it at the end of the history if another build may have got a value and started a step.
  *
  * <p>A step is not replayed, so an error inside it needs no position. Its marker only makes the
- * event a dead letter. From state machine version 3 it precedes the attempt's entry, so that the
- * markers can span commits: if the last commit is lost, the next attempt finds the errors again.
+ * event a dead letter. It precedes the attempt's entry, so that the markers can span commits: if
+ * the last commit is lost, the next attempt finds the errors again.
  */
 final class EventDecoder implements ScopedState {
   private static final String KEY_TYPE_MARKER_NAME = "payload";
@@ -54,15 +56,13 @@ final class EventDecoder implements ScopedState {
   private final ValueConverter values;
   private final HistoryCursor cursor;
   private final HandlerGate gate;
-  private final boolean canRecordErrors;
   private final Map<Call, RecordedError> recordedErrors = new ConcurrentHashMap<>();
   private final Map<Long, StepError> stepErrorsBySequence = new ConcurrentHashMap<>();
 
-  EventDecoder(ValueConverter values, HandlerGate gate, boolean canRecordErrors) {
+  EventDecoder(ValueConverter values, HandlerGate gate) {
     this.values = values;
     this.cursor = values.cursor();
     this.gate = gate;
-    this.canRecordErrors = canRecordErrors;
   }
 
   /** Returns whether {@code entry} records an error that was thrown outside of any step. */
@@ -110,10 +110,7 @@ final class EventDecoder implements ScopedState {
 
   /** Like {@link #recordStepErrors}, before the entries of the attempts are appended. */
   void recordErrorsBeforeSteps(Set<Long> recordedSequences) {
-    // Earlier SDKs cannot replay these markers. From version 3, a commit excludes them.
-    if (cursor.getTask().getStateMachineVersion() >= 3) {
-      appendStepErrors(NEXT_STEP_MARKER_NAME, recordedSequences);
-    }
+    appendStepErrors(NEXT_STEP_MARKER_NAME, recordedSequences);
   }
 
   /**
@@ -128,7 +125,7 @@ final class EventDecoder implements ScopedState {
       recordedSequences.add(marker.getValue());
       cursor.advance();
     }
-    if (!stepErrorsBySequence.isEmpty() && canRecordErrors && cursor.peek() == null) {
+    if (!stepErrorsBySequence.isEmpty() && cursor.peek() == null) {
       appendStepErrors(STEP_MARKER_NAME, recordedSequences);
     }
   }
@@ -162,15 +159,20 @@ final class EventDecoder implements ScopedState {
     }
     try {
       return decode(source, type, allowsNull);
+    } catch (AmbiguousHistoryException e) {
+      throw cursor.crash(e);
     } catch (PayloadDecodeException e) {
       if (marker != null && marker.getValue() == call.sequence() && !isStepMarker(marker)) {
         // A deploy has renamed the type.
         cursor.advance();
         throw raiseError(call, marker.getFailure());
       }
+      if (UnsupportedClassException.isCauseOf(e)) {
+        throw values.parkRun("event " + call.sequence(), e);
+      }
       boolean isUnrecordedError =
-          values.isUnrecordedError(source.codecVersion(), source.payload(), type);
-      if (canRecordErrors && cursor.peek() == null) {
+          values.earlierDecoder().isUnrecordedError(source.codecVersion(), source.payload(), type);
+      if (cursor.peek() == null) {
         Failure error = Failures.summarize(e);
         appendMarker(call.markerName(), source, error);
         if (!isUnrecordedError && mayFollowLostTask()) {
@@ -184,7 +186,7 @@ final class EventDecoder implements ScopedState {
         throw raiseError(call, error);
       }
       if (isUnrecordedError) {
-        throw e;
+        throw values.confirmUnrecordedError(e);
       }
       throw values.parkRun("event " + call.sequence() + ", which the handler has read,", e);
     }
@@ -243,7 +245,7 @@ final class EventDecoder implements ScopedState {
             .setName(markerName)
             .setValue(source.sequence())
             .setFailure(error);
-    if (source.read() != null && cursor.getTask().getStateMachineVersion() >= 3) {
+    if (source.read() != null) {
       CompletedSteps steps = source.read().getSteps();
       if (steps.getCount() > 0) {
         marker.setCompletedSteps(steps);

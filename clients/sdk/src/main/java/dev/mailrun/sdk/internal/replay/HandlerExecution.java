@@ -7,11 +7,18 @@ import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
-import dev.mailrun.sdk.internal.codec.VersionedCodec;
+import dev.mailrun.sdk.internal.codec.CodecRules;
+import dev.mailrun.sdk.internal.codec.ThreadRules;
+import dev.mailrun.sdk.internal.migration.CodecRecords;
+import dev.mailrun.sdk.internal.migration.EarlierDecoder;
+import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,24 +51,32 @@ public final class HandlerExecution implements Runnable {
     this.input = task.getInput();
     this.signals = new StepSignals(task.getCancelRequested());
     this.gate = new HandlerGate(owner, environment, this::reportEndlessUnwind);
-    CodecRecord codecRecord = CodecRecords.selectRecord(task);
+    boolean hasPositionKeys = StepKeys.selectScheme(task) == KeyScheme.KEY_SCHEME_POSITION;
+    Set<ReplayAssumption> assumptions = selectAssumptions(definition, task.getRunId());
+    CodecRecord codecRecord = CodecRecords.selectRecord(task, hasPositionKeys, assumptions);
+    var earlierDecoder = new EarlierDecoder(definition.codec(), task, hasPositionKeys, assumptions);
     var buffer = new CommitBuffer(task, createPolicy(definition), codecRecord);
-    this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history);
-    // Only workers that record decoding errors support the newer key scheme.
-    boolean mayHaveUnrecordedErrors = StepKeys.selectScheme(task) == KeyScheme.KEY_SCHEME_POSITION;
-    this.values =
-        new ValueConverter(definition.codec(), codecRecord, cursor, mayHaveUnrecordedErrors);
-    var decoder = new EventDecoder(values, gate, task.getStateMachineVersion() >= 2);
+    this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history, earlierDecoder);
+    this.values = new ValueConverter(definition.codec(), codecRecord, cursor, earlierDecoder);
+    var decoder = new EventDecoder(values, gate);
     this.context =
         new ReplayContext(
-            task, signals, environment, cursor, gate, values, decoder, definition.inputType());
+            task,
+            signals,
+            environment,
+            cursor,
+            gate,
+            values,
+            decoder,
+            new StepKeys(task, assumptions),
+            definition.inputType());
   }
 
   @Override
   public void run() {
     gate.enterHandler();
-    VersionedCodec.runHandler(
-        () -> gate.isHandlerActive() && values.selectEarlierRulesForHandler(),
+    ThreadRules.runHandler(
+        () -> gate.isHandlerActive() ? values.selectRulesForHandler() : CodecRules.CURRENT,
         this::runUntilUnwound);
     gate.exitHandler();
   }
@@ -145,6 +160,16 @@ public final class HandlerExecution implements Runnable {
 
   private Decision reportEndlessUnwind() {
     return cursor.createFailure(ENDLESS_UNWIND, true);
+  }
+
+  private static Set<ReplayAssumption> selectAssumptions(
+      WorkflowDefinition<?> definition, String runId) {
+    return definition.assumptions().isEmpty()
+        ? Set.of()
+        : definition.assumptions().entrySet().stream()
+            .filter(entry -> entry.getValue().test(runId))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
   }
 
   private static UnreadEventPolicy createPolicy(WorkflowDefinition<?> definition) {

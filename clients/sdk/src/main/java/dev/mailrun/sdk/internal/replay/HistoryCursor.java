@@ -10,6 +10,8 @@ import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
+import dev.mailrun.sdk.internal.migration.EarlierDecoder;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class HistoryCursor implements ScopedState {
   private final String runId;
   private final CommitBuffer buffer;
   private final HandlerGate gate;
+  private final EarlierDecoder earlierDecoder;
   private final SelectedVersions versions = new SelectedVersions();
   private final ReadTracker reads = new ReadTracker();
   private List<HistoryEntry> page;
@@ -53,7 +56,13 @@ final class HistoryCursor implements ScopedState {
   private int unkeyedMarkerCount;
   private int trailingMarkerCount;
 
-  HistoryCursor(String runId, CommitBuffer buffer, HandlerGate gate, HistorySlice history) {
+  HistoryCursor(
+      String runId,
+      CommitBuffer buffer,
+      HandlerGate gate,
+      HistorySlice history,
+      EarlierDecoder earlierDecoder) {
+    this.earlierDecoder = earlierDecoder;
     this.runId = runId;
     this.buffer = buffer;
     this.gate = gate;
@@ -207,7 +216,7 @@ final class HistoryCursor implements ScopedState {
   HistoryEntry resolve(HistoryEntry request) {
     buffer.add(request);
     int blockingCost = gate.expectsResumption() ? BLOCKING_REPLAY_COST : MAX_REPEATED_REPLAY_COST;
-    awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= blockingCost);
+    awaitAnswer(drainBuffer(commit -> {}), replayCost >= blockingCost);
     HistoryEntry recorded = peek();
     if (recorded == null) {
       throw crash(new IllegalStateException("the node has no entry at position " + position));
@@ -218,7 +227,9 @@ final class HistoryCursor implements ScopedState {
   /** Returns whether a worker of an earlier SDK may still get this generation. */
   boolean lacksCodecRecord() {
     Task task = getTask();
-    return !task.hasCodec() && historyLength == task.getHistoryLength() && !reachedStep;
+    return buffer.raisesCodecVersion(task)
+        && historyLength == task.getHistoryLength()
+        && !reachedStep;
   }
 
   /** Notes that an earlier SDK would decode an uncommitted value or the input differently. */
@@ -236,7 +247,7 @@ final class HistoryCursor implements ScopedState {
     if (!buffer.needsCommitBeforeStep() && !needsKeyScheme && !needsCodecRecord) {
       return false;
     }
-    awaitAnswer(buffer.drain(historyLength, commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
+    awaitAnswer(drainBuffer(commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
     return true;
   }
 
@@ -251,7 +262,7 @@ final class HistoryCursor implements ScopedState {
     if (recorded != null) {
       return diverge(recorded, description);
     }
-    return gate.unwind(new Decision(buffer.drain(historyLength, end), position, false));
+    return gate.unwind(new Decision(drainBuffer(end), position, false));
   }
 
   /**
@@ -269,7 +280,9 @@ final class HistoryCursor implements ScopedState {
 
   /** Fails the task, so that the node retries it and eventually parks the run. */
   Suspension crash(Throwable cause) {
-    boolean park = cause instanceof ValueConverter.IncompatibleValueException;
+    boolean park =
+        cause instanceof ValueConverter.IncompatibleValueException
+            || cause instanceof AmbiguousHistoryException;
     return gate.unwind(createFailure(Failures.captureWithStackTrace(cause), park));
   }
 
@@ -279,6 +292,18 @@ final class HistoryCursor implements ScopedState {
 
   private Decision createFailure(FailTask.Builder failure) {
     return new Decision(buffer.drainWithFailure(historyLength, failure), position, false);
+  }
+
+  /** The first commit of a generation precedes its first step, and makes this replay permanent. */
+  private List<Command> drainBuffer(Consumer<CommitTask.Builder> end) {
+    try {
+      if (lacksCodecRecord()) {
+        earlierDecoder.requireNoSharedSet();
+      }
+    } catch (AmbiguousHistoryException e) {
+      throw crash(e);
+    }
+    return buffer.drain(historyLength, end);
   }
 
   private void awaitAnswer(List<Command> commands, boolean prefersBlocking) {

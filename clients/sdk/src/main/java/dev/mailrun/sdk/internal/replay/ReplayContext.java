@@ -64,9 +64,10 @@ final class ReplayContext implements WorkflowContext {
       HandlerGate gate,
       ValueConverter values,
       EventDecoder decoder,
+      StepKeys stepKeys,
       TypeToken<?> inputType) {
     this.run = RunIdentity.of(task);
-    this.stepKeys = new StepKeys(task);
+    this.stepKeys = stepKeys;
     this.signals = signals;
     this.environment = environment;
     this.cursor = cursor;
@@ -147,7 +148,7 @@ final class ReplayContext implements WorkflowContext {
             cursor, gate, waits, signals, decoder, stepKeys, new AttemptExecutor(environment));
     StepEntry[] outcomes = runner.runSteps(branches);
     for (StepEntry outcome : outcomes) {
-      stepKeys.applyContext(outcome.hasKeyContext() ? outcome.getKeyContext() : null);
+      stepKeys.applyStepContext(outcome.hasKeyContext() ? outcome.getKeyContext() : null);
     }
     List<T> results = new ArrayList<>(steps.size());
     for (int index = 0; index < steps.size(); index++) {

@@ -215,6 +215,7 @@ final class ScopeRunner {
 
     /** Returns null if a record would cost more than it saves. */
     private @Nullable Loop<S> recordOutcome(Loop<S> outcome) {
+      stepKeys.requireKnownKeys(cursor);
       long newBytes = cursor.getPassedBytes() - passedBytesAtRecord;
       long maxBytes = outcome.isLast() ? Long.MAX_VALUE : newBytes + RECORD_ALLOWANCE_BYTES;
       if ((newBytes == 0 && !outcome.isLast()) || expectedRecordBytes > maxBytes) {
@@ -225,7 +226,9 @@ final class ScopeRunner {
         scope.setSkipFrom(skipFrom);
       }
       scopedStates.forEach(state -> state.saveState(scope));
-      scope.setValue(values.encodeScopeValue(this::describeValue, outcome.state(), type));
+      scope
+          .setValue(values.encodeScopeValue(this::describeValue, outcome.state(), type))
+          .setCodecVersion(values.getVersionMark());
       MarkerEntry marker = startMarker().setScope(scope).build();
       int maxRecordBytes = scope.getValue().getData().size() + MAX_SDK_STATE_BYTES;
       if (marker.getSerializedSize() > maxRecordBytes
@@ -278,7 +281,7 @@ final class ScopeRunner {
       passedBytesAtRecord = cursor.getPassedBytes();
       scopedStates.forEach(state -> state.restoreState(scope));
       return new Loop<>(
-          values.decodeScopeValue(this::describeValue, scope.getValue(), type), scope.getEnded());
+          values.decodeScopeValue(this::describeValue, scope, type), scope.getEnded());
     }
 
     private MarkerEntry.Builder startMarker() {

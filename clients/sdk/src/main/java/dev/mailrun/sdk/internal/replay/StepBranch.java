@@ -51,6 +51,7 @@ record StepBranch(
     try {
       return startEntry()
           .setResult(values.encodeStepResult(step.name(), result, step.resultType()))
+          .setCodecVersion(values.getVersionMark())
           .build();
     } catch (ValueConverter.TooLargeException e) {
       // The side effect has happened, and repeating it would not make its result recordable.
@@ -119,7 +120,7 @@ record StepBranch(
       throw new StepFailedException(
           step.name(), entry.getFailure().getType(), entry.getFailure().getMessage());
     }
-    return values.decodeStepResult(step.name(), entry.getResult(), step.resultType());
+    return values.decodeStepResult(step.name(), entry, step.resultType());
   }
 
   private StepEntry.Builder startRetriedEntry() {

@@ -7,10 +7,13 @@ import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
+import dev.mailrun.sdk.workflow.ReplayAssumption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +64,13 @@ final class StepKeys implements ScopedState {
   /** Whether the last context has listed a loop or scope that the handler had not entered. */
   private boolean lacksRecordedScope;
 
-  StepKeys(Task task) {
+  /** Whether an SDK without contexts has recorded the last step, which would have had one. */
+  private boolean isContextMissing;
+
+  private final Set<ReplayAssumption> assumptions;
+
+  StepKeys(Task task, Set<ReplayAssumption> assumptions) {
+    this.assumptions = assumptions;
     this.scheme = selectScheme(task);
   }
 
@@ -129,8 +138,38 @@ final class StepKeys implements ScopedState {
     return context.build();
   }
 
-  /** Adopts the context of a step entry or record that the handler has passed. */
-  void applyContext(@Nullable KeyContext context) {
+  /** Adopts the context of a step entry that the handler has passed. */
+  void applyStepContext(@Nullable KeyContext context) {
+    boolean isMissing = context == null && createContext() != null;
+    if (isMissing && assumptions.contains(ReplayAssumption.LOOPS_ADDED)) {
+      applyContext(KeyContext.newBuilder().setEpoch(recordedEpoch).build());
+    } else {
+      applyContext(context);
+      isContextMissing = isMissing && !assumptions.contains(ReplayAssumption.LOOPS_UNCHANGED);
+    }
+  }
+
+  /**
+   * Parks the run, at the end of its history, if a lost task may have started the next step with
+   * either of two keys: that after the last restart, or that of code without the loop or scope.
+   */
+  void requireKnownKeys(HistoryCursor cursor) {
+    Task task = cursor.getTask();
+    if (isContextMissing
+        && countersWithoutRestart != null
+        && task.hasEarlierBuilds()
+        && cursor.hasOnlyMarkersFrom(task.getHistoryLength())) {
+      throw cursor.crash(
+          new AmbiguousHistoryException(
+              "a lost worker of 0.2.0 may have started the next step, whose idempotency key depends on whether it had the enclosing loop or scope",
+              ReplayAssumption.LOOPS_UNCHANGED,
+              ReplayAssumption.LOOPS_ADDED));
+    }
+  }
+
+  /** Adopts the context of a step entry or record. */
+  private void applyContext(@Nullable KeyContext context) {
+    isContextMissing = false;
     enclosingScopes.replaceAll(
         scope ->
             new EnclosingScope(

@@ -59,6 +59,7 @@ record StepRunner(
     while (!remaining.isEmpty()) {
       HistoryEntry recorded = cursor.peek();
       if (recorded == null) {
+        keys.requireKnownKeys(cursor);
         if (keys.lacksRecordedScope()) {
           StepBranch branch = remaining.getFirst();
           Failure cause =

@@ -2,21 +2,26 @@ package dev.mailrun.sdk.internal.replay;
 
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.mailrun.protocol.CodecRecord;
-import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
-import dev.mailrun.sdk.EncodedValue;
+import dev.mailrun.protocol.ScopeRecord;
+import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.codec.CodecRules;
 import dev.mailrun.sdk.internal.codec.CodecVersion;
-import dev.mailrun.sdk.internal.codec.LenientJson;
 import dev.mailrun.sdk.internal.codec.ObjectGraphs;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.internal.codec.ThreadRules;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
-import dev.mailrun.sdk.internal.codec.VersionedCodec;
+import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
+import dev.mailrun.sdk.internal.migration.CodecRecords;
+import dev.mailrun.sdk.internal.migration.EarlierDecoder;
+import dev.mailrun.sdk.internal.migration.EarlierRules;
 import java.lang.reflect.Type;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +30,9 @@ import org.jspecify.annotations.Nullable;
  * on the way parks the run. {@link EventDecoder} decodes events.
  *
  * @param versions the rules by which each value was first decoded, and is decoded in every replay
- * @param mayHaveUnrecordedErrors whether a worker that records no decoding errors may have written
- *     part of the history
  */
 record ValueConverter(
-    PayloadCodec codec,
-    CodecRecord versions,
-    HistoryCursor cursor,
-    boolean mayHaveUnrecordedErrors) {
+    PayloadCodec codec, CodecRecord versions, HistoryCursor cursor, EarlierDecoder earlierDecoder) {
   /** A value exceeds {@link Limits#MAX_PAYLOAD_BYTES}. */
   static final class TooLargeException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
@@ -52,7 +52,8 @@ record ValueConverter(
   }
 
   Payload encode(String description, @Nullable Object value, Type type) {
-    Payload payload = Payloads.encode(codec, value, type);
+    Payload payload =
+        ThreadRules.callWithRules(getWriteRules(), () -> Payloads.encode(codec, value, type));
     if (payload.getData().size() > Limits.MAX_PAYLOAD_BYTES) {
       throw new TooLargeException(description, payload.getData().size());
     }
@@ -76,11 +77,16 @@ record ValueConverter(
     }
   }
 
-  <T> T decodeScopeValue(Supplier<String> subject, Payload value, TypeToken<T> type) {
-    boolean isEarlier = cursor.getPosition() <= versions.getFirstPosition();
+  <T> T decodeScopeValue(Supplier<String> subject, ScopeRecord scope, TypeToken<T> type) {
+    int version =
+        selectOwnVersion(
+            scope.getCodecVersion(), record -> cursor.getPosition() <= record.getFirstPosition());
     try {
+      // Workers of 0.1.0 had no scopes.
       return decodeAndCompare(
-          isEarlier ? CodecVersion.FIRST_STRICT : CodecVersion.CURRENT, value, type);
+          Math.max(version, CodecVersion.FIRST_STRICT), false, scope.getValue(), type);
+    } catch (AmbiguousHistoryException e) {
+      throw cursor.crash(e);
     } catch (PayloadDecodeException e) {
       throw parkRun(subject.get(), e);
     }
@@ -105,7 +111,9 @@ record ValueConverter(
 
   /** Parks the run if {@code value}, which is new, would change on its way to another run. */
   void checkTransfer(String description, @Nullable Object value) {
-    String difference = ValueComparison.findTransferDifference(codec, value);
+    String difference =
+        ThreadRules.<@Nullable String>callWithRules(
+            getWriteRules(), () -> Payloads.findTransferDifference(codec, value));
     if (difference != null && cursor.peek() == null) {
       throw cursor.crash(
           new IncompatibleValueException(description + " cannot be recorded: " + difference));
@@ -122,9 +130,15 @@ record ValueConverter(
     String reason;
     try {
       Payload payload = encode(description, value, type.getType());
+      if (value != null && Payloads.isExactValue(codec, value, type.getType())) {
+        return payload;
+      }
       reason =
-          ValueComparison.findDifference(
-              codec, value, decodeRecorded(CodecVersion.CURRENT, payload, type));
+          ThreadRules.<@Nullable String>callWithRules(
+              getWriteRules(),
+              () ->
+                  ValueComparison.findDifference(
+                      codec, value, Payloads.decodeRecorded(codec, payload, type)));
       if (reason == null) {
         return payload;
       }
@@ -139,60 +153,70 @@ record ValueConverter(
 
   <T> T decodeInput(Payload input, TypeToken<T> type) {
     try {
-      return decodeAndCompare(getCodecVersion(), input, type);
+      return decodeAndCompare(getCodecVersion(), !cursor.isReplaying(), input, type);
     } catch (PayloadDecodeException e) {
       throw parkRun("the input", e);
     }
   }
 
-  /** Decodes a value that a step may depend on before the generation has a {@link CodecRecord}. */
-  private <T> T decodeAndCompare(int version, Payload payload, TypeToken<T> type) {
-    T value = decodeRecorded(version, payload, type);
+  /**
+   * Decodes a value that a step may depend on before the generation has a {@link CodecRecord}. If
+   * this task is lost, a worker of 0.3.0 may get the next, and must not act on another value.
+   */
+  private <T> T decodeAndCompare(int version, boolean isNew, Payload payload, TypeToken<T> type) {
+    Function<PayloadCodec, T> decoder = rules -> Payloads.decodeRecorded(rules, payload, type);
+    T value = decode(version, isNew, payload, type, decoder);
     if (value != null
+        && version == CodecVersion.CURRENT
         && cursor.lacksCodecRecord()
-        && dependsOnVersion(version, value, payload, type)) {
+        && !Payloads.isExactType(codec, type.getType())
+        && !isValueOfRelease3(value, decoder)) {
       cursor.markVersionDependentValue();
     }
     return value;
   }
 
-  private boolean dependsOnVersion(int version, Object value, Payload payload, TypeToken<?> type) {
-    if (version != CodecVersion.FIRST_STRICT
-        && !matchesVersion(CodecVersion.FIRST_STRICT, value, payload, type)) {
-      return true;
-    }
-    // Only a run with keys by position has coexisted with lenient workers.
-    return version != CodecVersion.LENIENT
-        && StepKeys.selectScheme(cursor.getTask()) != KeyScheme.KEY_SCHEME_OCCURRENCE
-        && !matchesVersion(CodecVersion.LENIENT, value, payload, type);
-  }
-
-  private boolean matchesVersion(int version, Object value, Payload payload, TypeToken<?> type) {
+  private <T> boolean isValueOfRelease3(T value, Function<PayloadCodec, T> decoder) {
     try {
-      return ObjectGraphs.areIdentical(value, decodeRecorded(version, payload, type));
+      return ObjectGraphs.areIdentical(
+          value, ThreadRules.callWithRules(EarlierRules.SECOND_STRICT, () -> decoder.apply(codec)));
     } catch (RuntimeException | LinkageError e) {
       // Reflection fails on a class with a field whose type is not on the class path.
       return false;
     }
   }
 
-  <T> T decodeStepResult(String stepName, Payload result, TypeToken<T> type) {
-    int version = getCodecVersion();
+  <T> T decodeStepResult(String stepName, StepEntry step, TypeToken<T> type) {
+    Payload result = step.getResult();
+    int version = selectOwnVersion(step.getCodecVersion(), this::precedesFirstPosition);
     // Without a later entry, the error may have parked the run, which the new rules then resume.
     boolean wasPassed =
-        version != CodecVersion.CURRENT
+        EarlierDecoder.hasVersion(version)
             && cursor.peek() != null
-            && cursor.getPosition() < versions.getEarlierLength();
+            && cursor.getPosition() < CodecRecords.getFirstRecord(versions).getEarlierLength();
     try {
       if (wasPassed) {
-        replayLenientError(version, result, type);
+        earlierDecoder.replayUnrecordedError(version, result, type);
       }
-      return decodeRecorded(version, result, type);
+      return decode(
+          version, false, result, type, rules -> Payloads.decodeRecorded(rules, result, type));
+    } catch (AmbiguousHistoryException e) {
+      throw cursor.crash(e);
     } catch (PayloadDecodeException e) {
-      if (wasPassed && isUnrecordedError(version, result, type)) {
-        throw e;
+      if (wasPassed && earlierDecoder.isUnrecordedError(version, result, type)) {
+        throw confirmUnrecordedError(e);
       }
       throw parkRun("the recorded result of step \"" + stepName + "\"", e);
+    }
+  }
+
+  /** Returns {@code error} for the handler, or parks the run if 0.1.0 may not have thrown it. */
+  PayloadDecodeException confirmUnrecordedError(PayloadDecodeException error) {
+    try {
+      earlierDecoder.requireUnchangedTypes(error);
+      return error;
+    } catch (AmbiguousHistoryException e) {
+      throw cursor.crash(e);
     }
   }
 
@@ -201,10 +225,29 @@ record ValueConverter(
    * input.
    */
   int getCodecVersion() {
-    return versions.getEarlierVersion() != 0
-            && cursor.hasOnlyMarkersFrom(versions.getFirstPosition())
-        ? versions.getEarlierVersion()
-        : CodecVersion.CURRENT;
+    return CodecRecords.findVersion(versions, this::precedesFirstPosition);
+  }
+
+  private boolean precedesFirstPosition(CodecRecord record) {
+    return cursor.hasOnlyMarkersFrom(record.getFirstPosition());
+  }
+
+  /**
+   * Returns what a new step result or scope record stores as its version. A position cannot tell,
+   * because the results of parallel steps are decoded together, whoever encoded them.
+   */
+  int getVersionMark() {
+    return versions.getEarlierVersion() != 0 && versions.getVersion() == CodecVersion.CURRENT
+        ? CodecVersion.CURRENT
+        : 0;
+  }
+
+  /** Returns the version of a value that a handler has encoded, and stored with {@code mark}. */
+  private int selectOwnVersion(int mark, Predicate<CodecRecord> isEarlier) {
+    if (mark != 0 || versions.getEarlierVersion() == 0) {
+      return mark != 0 ? mark : versions.getVersion();
+    }
+    return Math.min(CodecRecords.findVersion(versions, isEarlier), CodecVersion.SECOND_STRICT);
   }
 
   /**
@@ -212,69 +255,48 @@ record ValueConverter(
    * position}.
    */
   int getDefaultClaimVersion(int position) {
-    return position < versions.getEarlierLength() && versions.getEarlierVersion() != 0
-        ? versions.getEarlierVersion()
-        : CodecVersion.CURRENT;
+    return CodecRecords.findVersion(versions, record -> position < record.getEarlierLength());
   }
 
   /**
-   * Returns whether an earlier SDK began the generation of the handler, which is about to decode a
-   * value itself. The position cannot decide, because the bytes may be from any earlier entry.
+   * Returns the rules with which the generation began, for a handler that is about to map a value
+   * itself. The position cannot decide, because the bytes may be from any earlier entry.
    */
-  boolean selectEarlierRulesForHandler() {
+  CodecRules selectRulesForHandler() {
     cursor.markVersionDependentValue();
-    return versions.getEarlierVersion() != 0;
+    return selectRules(CodecRecords.findVersion(versions, record -> true), !cursor.isReplaying());
   }
 
   /** Decodes an event or the result of a child, on any thread. */
   <T> T decodeReceived(int version, Payload payload, TypeToken<T> type) {
-    replayLenientError(version, payload, type);
-    return decode(version, payload, type, rules -> Payloads.decode(rules, payload, type));
-  }
-
-  /** Returns whether a worker that records no decoding errors got one for {@code payload}. */
-  boolean isUnrecordedError(int version, Payload payload, TypeToken<?> type) {
-    return mayHaveUnrecordedErrors
-        && version != CodecVersion.CURRENT
-        && LenientJson.findError(payload, type) != null;
-  }
-
-  private void replayLenientError(int version, Payload payload, TypeToken<?> type) {
-    PayloadDecodeException error = isLenient(version) ? LenientJson.findError(payload, type) : null;
-    if (error != null) {
-      throw error;
-    }
-  }
-
-  /** Lenient workers had no codecs, so one that is not Jackson's has come with other types. */
-  private boolean isLenient(int version) {
-    return version == CodecVersion.LENIENT && codec instanceof VersionedCodec;
-  }
-
-  private <T> T decodeRecorded(int version, Payload payload, TypeToken<T> type) {
-    return decode(version, payload, type, rules -> Payloads.decodeRecorded(rules, payload, type));
+    earlierDecoder.replayUnrecordedError(version, payload, type);
+    return decode(
+        version,
+        !cursor.isReplaying(),
+        payload,
+        type,
+        rules -> Payloads.decode(rules, payload, type));
   }
 
   private <T> T decode(
-      int version, Payload payload, TypeToken<T> type, Function<PayloadCodec, T> decoder) {
-    if (version == CodecVersion.FIRST_STRICT
-        || (version == CodecVersion.LENIENT && type.getType() == EncodedValue.class)) {
-      return VersionedCodec.decodeAsFirstStrict(codec, decoder);
-    }
-    // Lenient rules alone would hide a type that a deploy has changed.
-    T value;
-    try {
-      value = VersionedCodec.decodeAsCurrent(() -> decoder.apply(codec));
-    } catch (PayloadDecodeException e) {
-      if (version != CodecVersion.LENIENT) {
-        throw e;
-      }
-      // A value that the second release has replayed must still replay.
-      value = VersionedCodec.decodeAsFirstStrict(codec, decoder);
-    }
-    return isLenient(version) && LenientJson.findError(payload, type) == null
-        ? decoder.apply(LenientJson.CODEC)
-        : value;
+      int version,
+      boolean isNew,
+      Payload payload,
+      TypeToken<T> type,
+      Function<PayloadCodec, T> decoder) {
+    return EarlierDecoder.hasVersion(version)
+        ? earlierDecoder.decode(version, payload, type, decoder)
+        : ThreadRules.callWithRules(selectRules(version, isNew), () -> decoder.apply(codec));
+  }
+
+  private CodecRules getWriteRules() {
+    return selectRules(versions.getVersion(), false);
+  }
+
+  private CodecRules selectRules(int version, boolean isNew) {
+    return version == CodecVersion.CURRENT && versions.getEarlierVersion() == 0
+        ? CodecRules.CURRENT
+        : EarlierRules.selectRules(version, isNew);
   }
 
   Suspension parkRun(String description, PayloadDecodeException cause) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ChildOutcome;
@@ -13,7 +12,6 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
@@ -28,8 +26,11 @@ import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.internal.migration.CodecRecords;
 import dev.mailrun.sdk.workflow.Loop;
+import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
@@ -48,10 +49,14 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonNaming;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.util.StdConverter;
 
 /** A value replays as the worker that first decoded it got it, under every release. */
 final class CodecVersionTest implements TaskOwner {
@@ -89,7 +94,7 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   private final Task.Builder task =
-      Task.newBuilder().setRunId("run").setInstanceId(7).setStateMachineVersion(3);
+      Task.newBuilder().setRunId("run").setInstanceId(7).setStateMachineVersion(4);
   private final List<HistoryEntry> history = new ArrayList<>();
 
   /** What the task has committed before the execution starts. */
@@ -97,6 +102,10 @@ final class CodecVersionTest implements TaskOwner {
 
   private PayloadCodec codec = JacksonCodec.DEFAULT;
   private Decision decision;
+
+  /** Some tests decode their expected sets outside of handlers. */
+  private final Set<ReplayAssumption> assumptions =
+      new HashSet<>(Set.of(ReplayAssumption.NO_SHARED_SETS));
 
   @Test
   void setKeepsTheHashOrderOfTheFirstRelease() {
@@ -198,13 +207,45 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/new-static-value-gets-earlier-rules.md")
-  void setThatIsDecodedOutsideAHandlerKeepsItsOrderInAnEarlierRun() {
+  void setThatIsDecodedOutsideAHandlerParksARunOfAnEarlierSdk() {
+    assumptions.clear();
     task.setKeyScheme(KEY_SCHEME_OCCURRENCE);
     addStep();
     Route route = decodeRouteBytes();
+    Workflow<Void, String> handler =
+        (context, input) -> runStep(context, route) + failInStep(context, route);
 
+    assertParksFor(ReplayAssumption.NO_SHARED_SETS, Void.class, handler);
+
+    task.getCodecBuilder().setVersion(CodecVersion.SECOND_STRICT);
     assertThat(getResult(Void.class, (context, input) -> runStep(context, route)))
+        .isEqualTo(route.toString());
+  }
+
+  @Test
+  void setOrderThatDependsOnAnUnknownWorkerParksTheRun() {
+    List<Item> items = PORTS.stream().map(sku -> new Item(sku, Map.of("kg", 2))).toList();
+    task.setInput(Payloads.encode(Map.of("items", items))).setHasProtocol2Commit(true);
+    addStep();
+    Workflow<Order, String> handler = (context, input) -> runStep(context, input.items());
+    Set<Item> hashed = new HashSet<>();
+    hashed.addAll(items);
+
+    assertParksFor(ReplayAssumption.LAST_WORKER_WAS_0_1_0, Order.class, handler);
+
+    assumptions.add(ReplayAssumption.LAST_WORKER_WAS_0_2_0);
+    assertThat(getResult(Order.class, handler)).isEqualTo(items.toString());
+    assumptions.remove(ReplayAssumption.LAST_WORKER_WAS_0_2_0);
+    assumptions.add(ReplayAssumption.LAST_WORKER_WAS_0_1_0);
+    assertThat(getResult(Order.class, handler)).isEqualTo(hashed.toString());
+  }
+
+  @Test
+  void valueThatBothEarlierReleasesDecodeAlikeNeedsNoAssumption() {
+    task.setInput(createPayload(ROUTE_JSON)).setHasProtocol2Commit(true);
+    addStep();
+
+    assertThat(getResult(Route.class, CodecVersionTest::runStep))
         .isEqualTo(new Route(new HashSet<>(PORTS)).toString());
   }
 
@@ -220,7 +261,7 @@ final class CodecVersionTest implements TaskOwner {
         .setResult(ResultCode.RESULT_CODE_STARTED);
     history.add(start.build());
     if (!isEarlierRecord) {
-      task.setCodec(CodecRecords.selectRecord(task.setHistoryLength(1).build()));
+      task.setCodec(CodecRecords.selectRecord(task.setHistoryLength(1).build(), false, Set.of()));
     }
     var outcome =
         ChildOutcome.newBuilder()
@@ -342,10 +383,144 @@ final class CodecVersionTest implements TaskOwner {
         .isEqualTo(storedOrder);
   }
 
+  @JsonNaming(tools.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy.class)
+  record Charge(@Nullable String failureCode) {}
+
+  private static final String CHARGE_JSON = "{\"failure_code\":\"declined\"}";
+
   @Test
-  void rulesAreCommittedBeforeAStepThatFollowsASet() {
-    task.setInput(createPayload(ROUTE_JSON));
-    assertRulesAreCommittedFirst(Route.class, CodecVersionTest::failInStep);
+  void rulesAreCommittedBeforeAStepIfRelease3DecodesTheInputDifferently() {
+    task.setInput(createPayload(CHARGE_JSON));
+    assertRulesAreCommittedFirst(Charge.class, CodecVersionTest::failInStep);
+  }
+
+  @Test
+  void onlyNewEventsOfARunOfRelease3HaveTheCurrentRules() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .getCodecBuilder()
+        .setVersion(CodecVersion.SECOND_STRICT);
+    addEvent(CHARGE_JSON);
+    addStep();
+    addEvent(CHARGE_JSON);
+    Workflow<Void, String> handler =
+        (context, input) ->
+            runStep(context, readEvent(context, Charge.class)) + readEvent(context, Charge.class);
+    String expected = new Charge(null).toString() + new Charge("declined");
+
+    assertThat(getResult(Void.class, handler)).isEqualTo(expected);
+
+    task.setCodec(decision.commands().getLast().getCommit().getCodec());
+    addStep();
+    assertThat(
+            getResult(Void.class, (context, input) -> runStep(context, handler.run(context, null))))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void runOfThreeReleasesKeepsTheRulesOfEachEntry() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .getCodecBuilder()
+        .setVersion(3)
+        .setEarlierVersion(2)
+        .setFirstPosition(1)
+        .setEarlierLength(2);
+    addEvent(ROUTE_JSON);
+    addStep();
+    addEvent(ROUTE_JSON);
+    addEvent(CHARGE_JSON);
+    addEvent(CHARGE_JSON);
+    Workflow<Void, String> handler =
+        (context, input) ->
+            runStep(context, readEvent(context, Route.class))
+                + readEvent(context, Route.class)
+                + readEvent(context, Charge.class)
+                + readEvent(context, Charge.class);
+
+    assertThat(getResult(Void.class, handler))
+        .isEqualTo(
+            ""
+                + new Route(new HashSet<>(PORTS))
+                + new Route(new LinkedHashSet<>(PORTS))
+                + new Charge(null)
+                + new Charge("declined"));
+  }
+
+  @Test
+  void eventKeepsTheRulesOfALostTaskOfRelease3() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .getCodecBuilder()
+        .setVersion(CodecVersion.SECOND_STRICT);
+    task.getEarlierBuildsBuilder().setMinProtocolVersion(3);
+    addEvent(CHARGE_JSON);
+
+    assertThat(getResult(Void.class, (context, input) -> readEvent(context, Charge.class)))
+        .isEqualTo(new Charge(null).toString());
+  }
+
+  /** Release 0.3.0 ignores the annotations, and stores the amount as it is. */
+  record Price(
+      @JsonSerialize(converter = ToCents.class) @JsonDeserialize(converter = ToEuros.class)
+          long euros) {}
+
+  static final class ToCents extends StdConverter<Long, Long> {
+    @Override
+    public Long convert(Long euros) {
+      return euros * 100;
+    }
+  }
+
+  static final class ToEuros extends StdConverter<Long, Long> {
+    @Override
+    public Long convert(Long cents) {
+      return cents / 100;
+    }
+  }
+
+  @Test
+  void parallelResultsOfTwoReleasesAreDecodedAsTheyWereEncoded() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .getCodecBuilder()
+        .setVersion(CodecVersion.SECOND_STRICT);
+    var recorded =
+        StepEntry.newBuilder().setName("net").setResult(createPayload("{\"euros\":500}"));
+    history.add(HistoryEntry.newBuilder().setStep(recorded).build());
+    var net = new Step<>("net", Price.class, StepOptions.DEFAULT, step -> new Price(0));
+    var tax = new Step<>("tax", Price.class, StepOptions.DEFAULT, step -> new Price(95));
+    Workflow<Void, String> handler =
+        (context, input) ->
+            context.parallel(List.of(net, tax))
+                + ""
+                + context.scope("total", Price.class, () -> new Price(595));
+    String expected = List.of(new Price(500), new Price(95)) + "" + new Price(595);
+
+    assertThat(getResult(Void.class, handler)).isEqualTo(expected);
+
+    CommitTask commit = decision.commands().getLast().getCommit();
+    assertThat(commit.getEntries(0).getStep().getResult().getData().toStringUtf8())
+        .contains("9500");
+    task.setCodec(commit.getCodec());
+    history.addAll(commit.getEntriesList());
+    assertThat(getResult(Void.class, handler)).isEqualTo(expected);
+  }
+
+  @Test
+  void partitionAtVersion3GetsOnlyWhatRelease3CanReplay() {
+    task.setStateMachineVersion(3);
+
+    var unused =
+        getResult(
+            Void.class,
+            (context, input) ->
+                context.step("price", Price.class, step -> new Price(95)).toString());
+
+    CommitTask commit = decision.commands().getLast().getCommit();
+    assertThat(commit.getCodec().getVersion()).isEqualTo(CodecVersion.SECOND_STRICT);
+    assertThat(commit.getEntries(0).getStep())
+        .isEqualTo(
+            StepEntry.newBuilder()
+                .setName("price")
+                .setResult(createPayload("{\"euros\":95}"))
+                .build());
   }
 
   @Test
@@ -358,8 +533,8 @@ final class CodecVersionTest implements TaskOwner {
 
   @Test
   void inputThatAllRulesDecodeAlikeNeedsNoCommit() {
-    task.setInput(createPayload("{\"id\":\"i-1\"}"));
-    Command command = runUntilDecision(Invoice.class, CodecVersionTest::runStep, false);
+    task.setInput(createPayload(ROUTE_JSON));
+    Command command = runUntilDecision(Route.class, CodecVersionTest::runStep, false);
     assertThat(command.getCommit().hasComplete()).isTrue();
   }
 
@@ -399,11 +574,13 @@ final class CodecVersionTest implements TaskOwner {
     assertThat(callCount).as("executions of ship before the first commit").hasValue(0);
   }
 
-  @Test
-  void rulesAreCommittedBeforeAStepIfOnlyTheFirstReleaseDecodesTheInputDifferently() {
-    // A worker of 0.1.0 may get this run, and decodes the price as 1.1.
-    task.setKeyScheme(KeyScheme.KEY_SCHEME_POSITION).setInput(createPayload("{\"price\":1.10}"));
-    assertRulesAreCommittedFirst(JsonNode.class, CodecVersionTest::failInStep);
+  private <I> void assertParksFor(
+      ReplayAssumption assumption, Class<I> inputType, Workflow<I, String> handler) {
+    var unused = runHandler(inputType, handler);
+    assertThat(decision.commands()).hasSize(1);
+    assertThat(decision.commands().getFirst().getFailTask().getPark()).isTrue();
+    assertThat(decision.commands().getFirst().getFailTask().getCause().getMessage())
+        .contains(assumption.name());
   }
 
   private <I> void assertRulesAreCommittedFirst(Class<I> inputType, Workflow<I, String> handler) {
@@ -423,10 +600,13 @@ final class CodecVersionTest implements TaskOwner {
 
   @Test
   void collectionWithoutASetterIsEmptyOnlyWhereTheSecondReleaseDecodedIt() {
-    task.setInput(createPayload(MANIFEST_JSON));
+    task.setInput(createPayload(MANIFEST_JSON))
+        .getCodecBuilder()
+        .setVersion(CodecVersion.SECOND_STRICT);
     Workflow<Manifest, String> handler = (context, input) -> runStep(context, input.getParcels());
     assertThat(getResult(Manifest.class, handler)).isEqualTo("[p-1, p-2]");
 
+    task.clearCodec();
     addStep();
     assertThat(getResult(Manifest.class, handler)).isEqualTo("[p-1, p-2]");
 
@@ -438,6 +618,7 @@ final class CodecVersionTest implements TaskOwner {
   void errorThatTheFirstReleaseCaughtIsThrownAgain() {
     addEvent("{\"cents\":900,\"note\":\"deposit\"}");
     addStep();
+    assumptions.add(ReplayAssumption.TYPES_UNCHANGED_SINCE_0_1_0);
 
     assertThat(getResult(Void.class, CodecVersionTest::readPayment)).isEqualTo("caught");
   }
@@ -447,7 +628,10 @@ final class CodecVersionTest implements TaskOwner {
     addEvent("{\"cents\":900,\"note\":\"deposit\"}");
     addStep();
     task.setHasProtocol2Commit(true);
+    assertParksFor(
+        ReplayAssumption.LAST_WORKER_WAS_0_2_0, Void.class, CodecVersionTest::readPayment);
 
+    assumptions.add(ReplayAssumption.LAST_WORKER_WAS_0_2_0);
     assertThat(getResult(Void.class, CodecVersionTest::readPayment)).contains("deposit");
   }
 
@@ -455,6 +639,7 @@ final class CodecVersionTest implements TaskOwner {
   void commitsOfTheTaskItselfDoNotChangeTheRules() {
     addEvent("{\"cents\":900,\"note\":\"deposit\"}");
     addStep();
+    assumptions.add(ReplayAssumption.TYPES_UNCHANGED_SINCE_0_1_0);
     ownEntries.add(history.getLast().toBuilder().setRecordedAt(COMMIT_TIME + 1).build());
 
     assertThat(
@@ -522,13 +707,13 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  @ExpectedToFail("0.1.0 records neither errors nor types, so a changed type looks like an error")
   void catchDoesNotSeeAnEventThatTheFirstReleaseDecodedAsAnotherType() {
     // The earlier type had a String for this field.
     addEvent("{\"cents\":\"many\"}");
     addStep();
 
-    assertThat(runHandler(Void.class, CodecVersionTest::readPayment).hasFailTask()).isTrue();
+    assertParksFor(
+        ReplayAssumption.TYPES_UNCHANGED_SINCE_0_1_0, Void.class, CodecVersionTest::readPayment);
   }
 
   @Test
@@ -637,8 +822,13 @@ final class CodecVersionTest implements TaskOwner {
     task.setHistoryLength(history.size());
     List<HistoryEntry> entries = new ArrayList<>(history);
     entries.addAll(ownEntries);
+    WorkflowDefinition<I> definition =
+        WorkflowDefinition.of("test", inputType, handler).withCodec(codec);
+    for (ReplayAssumption assumption : assumptions) {
+      definition = definition.withAssumption(assumption, "run"::equals);
+    }
     new HandlerExecution(
-            WorkflowDefinition.of("test", inputType, handler).withCodec(codec),
+            definition,
             HandlerEnvironment.createInline(() -> 0, new Random(1)),
             getTask(),
             new HistorySlice(entries, entries.size(), reachedStep),

@@ -13,6 +13,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.NodeFrame;
@@ -71,6 +72,9 @@ final class EngineNode implements Network, KeyValueReader {
 
   /** Makes the node record steps as an earlier SDK commits them. */
   boolean dropsKeyContexts;
+
+  /** Makes each task follow a lost task of another build. */
+  boolean reportsEarlierBuilds;
 
   /** Makes the node end the task after the next commit whose last entry is a marker. */
   boolean endsTaskAtNextMarkerCommit;
@@ -162,6 +166,9 @@ final class EngineNode implements Network, KeyValueReader {
                 .noneMatch(request -> request.getReclaimTask().getRunId().equals(run.getRunId()))
             && !link.runIdsByToken.containsValue(run.getRunId())) {
           Task task = assignTask(run);
+          if (reportsEarlierBuilds) {
+            task = task.toBuilder().setEarlierBuilds(EarlierBuilds.getDefaultInstance()).build();
+          }
           link.creditBytes -= task.getSerializedSize();
           frame.addTasks(task);
           lastTask = task;

@@ -10,6 +10,7 @@ import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
@@ -33,7 +34,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recorded scopes and loops, against the real state machine. */
 @ParameterizedClass(name = "threaded = {0}")
@@ -473,13 +473,31 @@ final class ScopeReplayTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/k5-rewritten-loop-changes-keys.md")
   void rewrittenLoopKeepsTheKeyOfAnUnrecordedAttemptOfAnEarlierSdk() {
-    harness.update(node -> node.dropsKeyContexts = true);
-    assertRewrittenLoopKeepsKey(
-        () -> {
-          throw new LinkageError("crashed");
+    harness.update(
+        node -> {
+          node.dropsKeyContexts = true;
+          node.reportsEarlierBuilds = true;
         });
+    var retriedKeys = new CopyOnWriteArrayList<String>();
+    BiConsumer<WorkflowContext, Integer> book =
+        createBooking(
+            retriedKeys,
+            () -> {
+              throw new LinkageError("crashed");
+            });
+    runJavaLoop(book);
+    var rewritten =
+        WorkflowDefinition.of(WorkerHarness.WORKFLOW, Integer.class, createRecordedLoop(book));
+
+    harness.deployAll(rewritten);
+    harness.advanceTime(Duration.ofMillis(1_500));
+    assertThat(harness.describe().getFailure().getMessage()).contains("LOOPS_ADDED");
+    assertThat(retriedKeys).hasSize(1);
+
+    harness.deployAll(rewritten.withAssumption(ReplayAssumption.LOOPS_ADDED, runId -> true));
+    harness.resume();
+    assertThat(retriedKeys).containsExactly(retriedKeys.getFirst(), retriedKeys.getFirst());
   }
 
   @ParameterizedTest
@@ -574,33 +592,45 @@ final class ScopeReplayTest {
     assertThat(keys).hasSize(144).doesNotHaveDuplicates();
   }
 
-  private void assertRewrittenLoopKeepsKey(Runnable failingAttempt) {
-    var retriedKeys = new CopyOnWriteArrayList<String>();
-    BiConsumer<WorkflowContext, Integer> book =
-        (context, index) ->
-            context.step(
-                "book-" + index,
-                step -> {
-                  if (index == 70 && retriedKeys.add(step.idempotencyKey())) {
-                    failingAttempt.run();
-                  }
-                });
+  private static BiConsumer<WorkflowContext, Integer> createBooking(
+      List<String> retriedKeys, Runnable failingAttempt) {
+    return (context, index) ->
+        context.step(
+            "book-" + index,
+            step -> {
+              if (index == 70 && retriedKeys.add(step.idempotencyKey())) {
+                failingAttempt.run();
+              }
+            });
+  }
+
+  private void runJavaLoop(BiConsumer<WorkflowContext, Integer> book) {
     harness.run(
         (context, unused) -> {
           for (int index = 0; ; index++) {
             book.accept(context, index);
           }
         });
-    harness.deploy(
-        (context, unused) ->
-            context.loop(
-                "book",
-                Integer.class,
-                0,
-                index -> {
-                  book.accept(context, index);
-                  return Loop.next(index + 1);
-                }));
+  }
+
+  private static Workflow<Integer, Integer> createRecordedLoop(
+      BiConsumer<WorkflowContext, Integer> book) {
+    return (context, unused) ->
+        context.loop(
+            "book",
+            Integer.class,
+            0,
+            index -> {
+              book.accept(context, index);
+              return Loop.next(index + 1);
+            });
+  }
+
+  private void assertRewrittenLoopKeepsKey(Runnable failingAttempt) {
+    var retriedKeys = new CopyOnWriteArrayList<String>();
+    BiConsumer<WorkflowContext, Integer> book = createBooking(retriedKeys, failingAttempt);
+    runJavaLoop(book);
+    harness.deploy(createRecordedLoop(book));
     harness.advanceTime(Duration.ofMillis(1_500));
 
     assertThat(retriedKeys).containsExactly(retriedKeys.getFirst(), retriedKeys.getFirst());

@@ -1,0 +1,188 @@
+package dev.mailrun.sdk.internal.codec;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.ContextualDeserializer;
+import com.fasterxml.jackson.databind.deser.impl.TypeWrappedDeserializer;
+import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
+import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps the {@code JsonNullable} of OpenAPI Generator's models, unless its own module does. That
+ * module cannot be registered by default, because it would also change how stored values decode.
+ */
+final class JsonNullables {
+  private JsonNullables() {}
+
+  static boolean isJsonNullable(JavaType type) {
+    return type.getRawClass().getName().equals("org.openapitools.jackson.nullable.JsonNullable");
+  }
+
+  static Object createUndefined(JavaType type) {
+    return Reflection.invokeMethod(Reflection.getMethod(type.getRawClass(), "undefined"), null);
+  }
+
+  private static boolean needsMapping(MapperConfig<?> config, JavaType type) {
+    return isJsonNullable(type) && !type.isReferenceType() && CodecRules.hasCurrentVersion(config);
+  }
+
+  static final class SerializerModifier extends BeanSerializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public List<BeanPropertyWriter> changeProperties(
+        SerializationConfig config, BeanDescription description, List<BeanPropertyWriter> writers) {
+      writers.replaceAll(
+          writer ->
+              needsMapping(config, writer.getType())
+                  ? new Writer(writer, writer.getFullName())
+                  : writer);
+      return writers;
+    }
+
+    @Override
+    public JsonSerializer<?> modifySerializer(
+        SerializationConfig config, BeanDescription description, JsonSerializer<?> standard) {
+      return needsMapping(config, description.getType())
+          ? new Serializer(
+              Reflection.getMethod(description.getBeanClass(), "orElse", Object.class), null)
+          : standard;
+    }
+  }
+
+  static final class DeserializerModifier extends BeanDeserializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonDeserializer<?> modifyDeserializer(
+        DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
+      return needsMapping(config, description.getType())
+          ? new Deserializer(description.getType(), null)
+          : standard;
+    }
+  }
+
+  /** Omits an undefined value. */
+  private static final class Writer extends BeanPropertyWriter {
+    private static final long serialVersionUID = 1;
+
+    private final transient Method presenceMethod;
+
+    Writer(BeanPropertyWriter standard, PropertyName name) {
+      super(standard, name);
+      presenceMethod = Reflection.getMethod(standard.getType().getRawClass(), "isPresent");
+    }
+
+    @Override
+    protected BeanPropertyWriter _new(PropertyName name) {
+      return new Writer(this, name);
+    }
+
+    @Override
+    public void serializeAsField(Object bean, JsonGenerator json, SerializerProvider provider)
+        throws Exception {
+      Object value = get(bean);
+      if (value != null && (Boolean) Reflection.invokeMethod(presenceMethod, value)) {
+        super.serializeAsField(bean, json, provider);
+      }
+    }
+  }
+
+  private static final class Serializer extends JsonSerializer<Object>
+      implements ContextualSerializer {
+    private final Method contentMethod;
+    private final @Nullable BeanProperty property;
+
+    Serializer(Method contentMethod, @Nullable BeanProperty property) {
+      this.contentMethod = contentMethod;
+      this.property = property;
+    }
+
+    @Override
+    public JsonSerializer<?> createContextual(
+        SerializerProvider provider, @Nullable BeanProperty newProperty) {
+      return new Serializer(contentMethod, newProperty);
+    }
+
+    @Override
+    public void serialize(Object value, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      Object content = Reflection.invokeMethod(contentMethod, value, (Object) null);
+      if (content == null) {
+        json.writeNull();
+      } else {
+        provider
+            .findContentValueSerializer(content.getClass(), property)
+            .serialize(content, json, provider);
+      }
+    }
+  }
+
+  private static final class Deserializer extends JsonDeserializer<Object>
+      implements ContextualDeserializer {
+    private final JavaType type;
+    private final Method factoryMethod;
+    private final @Nullable JsonDeserializer<Object> contentDeserializer;
+
+    Deserializer(JavaType type, @Nullable JsonDeserializer<Object> contentDeserializer) {
+      this.type = type;
+      this.factoryMethod = Reflection.getMethod(type.getRawClass(), "of", Object.class);
+      this.contentDeserializer = contentDeserializer;
+    }
+
+    @Override
+    public JsonDeserializer<?> createContextual(
+        DeserializationContext context, @Nullable BeanProperty property)
+        throws JsonMappingException {
+      JavaType contentType = type.containedTypeOrUnknown(0);
+      JsonDeserializer<Object> content =
+          context.findContextualValueDeserializer(contentType, property);
+      TypeDeserializer typeIds =
+          context.getFactory().findTypeDeserializer(context.getConfig(), contentType);
+      return new Deserializer(
+          type,
+          typeIds == null
+              ? content
+              : new TypeWrappedDeserializer(typeIds.forProperty(property), content));
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return Reflection.invokeMethod(
+          factoryMethod,
+          null,
+          Objects.requireNonNull(contentDeserializer).deserialize(parser, context));
+    }
+
+    @Override
+    public Object getNullValue(DeserializationContext context) {
+      return Reflection.invokeMethod(factoryMethod, null, (Object) null);
+    }
+
+    @Override
+    public Object getAbsentValue(DeserializationContext context) {
+      return createUndefined(type);
+    }
+  }
+}

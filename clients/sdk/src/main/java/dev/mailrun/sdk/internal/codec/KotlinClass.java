@@ -1,0 +1,97 @@
+package dev.mailrun.sdk.internal.codec;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Member;
+import java.lang.reflect.Method;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What Kotlin's compiler has recorded about a class. It refers to no class of Kotlin, which an
+ * application need not have.
+ */
+record KotlinClass(
+    Kind kind,
+    List<Property> properties,
+    List<Creator> constructors,
+    List<Class<?>> sealedSubclasses) {
+  enum Kind {
+    CLASS,
+    /** An {@code object} or a companion. */
+    OBJECT,
+    VALUE_CLASS
+  }
+
+  /**
+   * A declared type.
+   *
+   * @param isNullable also true for a type parameter and for a type that comes from Java
+   * @param isMarkedNullable whether the declaration has a question mark
+   * @param jvmClass null for the types of Kotlin that the compiler maps to others
+   * @param lastArgument the type of the values of a container
+   */
+  record DeclaredType(
+      boolean isNullable,
+      boolean isMarkedNullable,
+      @Nullable Class<?> jvmClass,
+      @Nullable DeclaredType lastArgument) {
+    boolean admitsValue(@Nullable Object value) {
+      if (value == null || lastArgument == null) {
+        return value != null || isNullable;
+      }
+      Collection<?> elements =
+          value instanceof Object[] || ObjectGraphs.isOfJdkClass(value)
+              ? ObjectGraphs.listContents(value)
+              : null;
+      return elements == null || elements.stream().allMatch(lastArgument::admitsValue);
+    }
+  }
+
+  record Property(
+      String name,
+      DeclaredType type,
+      boolean isLateinit,
+      @Nullable String fieldName,
+      @Nullable String getterName,
+      @Nullable String setterName) {}
+
+  record CreatorParameter(String name, DeclaredType type, boolean hasDefault) {}
+
+  /**
+   * A constructor.
+   *
+   * @param annotated has the annotations of {@code constructor}. It is a synthetic one if a
+   *     parameter is of a value class
+   */
+  record Creator(
+      Constructor<?> constructor,
+      Constructor<?> annotated,
+      boolean isPrimary,
+      List<CreatorParameter> parameters) {}
+
+  /** Returns the property whose field or accessor is {@code member}, or null. */
+  @Nullable Property findProperty(Member member) {
+    String name = member.getName();
+    int parameterCount = member instanceof Method method ? method.getParameterCount() : -1;
+    return properties.stream()
+        .filter(
+            property ->
+                name.equals(
+                    switch (parameterCount) {
+                      case -1 -> property.fieldName();
+                      case 0 -> property.getterName();
+                      case 1 -> property.setterName();
+                      default -> null;
+                    }))
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Nullable Creator findCreator(Member constructor) {
+    return constructors.stream()
+        .filter(creator -> creator.constructor().equals(constructor))
+        .findFirst()
+        .orElse(null);
+  }
+}

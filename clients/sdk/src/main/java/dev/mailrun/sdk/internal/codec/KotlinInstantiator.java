@@ -1,0 +1,143 @@
+package dev.mailrun.sdk.internal.codec;
+
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
+import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Calls a Kotlin constructor, with its default arguments for the fields that the JSON lacks. */
+final class KotlinInstantiator extends ValueInstantiator.Delegating {
+  private static final long serialVersionUID = 1;
+
+  private final transient KotlinClass.Creator creator;
+  private final transient Set<Integer> requiredIndexes;
+  private final transient Set<Integer> omittableIndexes;
+
+  /** The class of each parameter that is an unboxed value class. */
+  private final transient Map<Integer, KotlinValueClass> valueClassesByIndex = new HashMap<>();
+
+  /** Takes the parameters, a bit for each default argument, and a marker. */
+  private final transient @Nullable Constructor<?> defaultsConstructor;
+
+  /**
+   * Creates an instantiator for {@code creator}.
+   *
+   * @param omittableIndexes the parameters whose null or 0 a {@code @JsonInclude} omits. A default
+   *     argument would replace the value that the writer had
+   */
+  KotlinInstantiator(
+      ValueInstantiator standard,
+      KotlinClass.Creator creator,
+      Set<Integer> requiredIndexes,
+      Set<Integer> omittableIndexes) {
+    super(standard);
+    this.creator = creator;
+    this.requiredIndexes = requiredIndexes;
+    this.omittableIndexes = omittableIndexes;
+    Class<?>[] types = creator.constructor().getParameterTypes();
+    for (int index = 0; index < types.length; index++) {
+      KotlinClass.DeclaredType type = creator.parameters().get(index).type();
+      if (KotlinValueClass.isUnboxed(type, types[index])) {
+        valueClassesByIndex.put(
+            index, new KotlinValueClass(Objects.requireNonNull(type.jvmClass())));
+      }
+    }
+    List<Class<?>> leadingTypes = new ArrayList<>(List.of(types));
+    leadingTypes.addAll(Collections.nCopies(Math.ceilDiv(types.length, Integer.SIZE), int.class));
+    defaultsConstructor =
+        Arrays.stream(creator.constructor().getDeclaringClass().getDeclaredConstructors())
+            .filter(
+                other ->
+                    other.isSynthetic() && other.getParameterCount() == leadingTypes.size() + 1)
+            .filter(
+                other ->
+                    List.of(other.getParameterTypes())
+                        .subList(0, leadingTypes.size())
+                        .equals(leadingTypes))
+            .findFirst()
+            .orElse(null);
+    if (defaultsConstructor != null) {
+      defaultsConstructor.setAccessible(true);
+    }
+  }
+
+  @Override
+  public Object createFromObjectWith(
+      DeserializationContext context, SettableBeanProperty[] parameters, PropertyValueBuffer buffer)
+      throws IOException {
+    var values = new Object[parameters.length];
+    var defaultMasks = new int[Math.ceilDiv(parameters.length, Integer.SIZE)];
+    boolean usesDefaults = false;
+    for (int index = 0; index < parameters.length; index++) {
+      SettableBeanProperty parameter = parameters[index];
+      if (!buffer.hasParameter(parameter) && usesDefault(index, parameter)) {
+        Class<?> type = creator.constructor().getParameterTypes()[index];
+        values[index] = type.isPrimitive() ? ClassUtil.defaultValue(type) : null;
+        defaultMasks[index / Integer.SIZE] |= 1 << (index % Integer.SIZE);
+        usesDefaults = true;
+      } else {
+        values[index] =
+            checkArgument(
+                context,
+                index,
+                parameter,
+                RequiredFields.getArgument(
+                    context, parameter, buffer, requiredIndexes.contains(index)));
+      }
+    }
+    if (!usesDefaults) {
+      return delegate().createFromObjectWith(context, values);
+    }
+    Object[] allValues = Arrays.copyOf(values, values.length + defaultMasks.length + 1);
+    for (int index = 0; index < defaultMasks.length; index++) {
+      allValues[values.length + index] = defaultMasks[index];
+    }
+    try {
+      return Objects.requireNonNull(defaultsConstructor).newInstance(allValues);
+    } catch (ReflectiveOperationException e) {
+      throw context.instantiationException(
+          getValueClass(), Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  private boolean usesDefault(int index, SettableBeanProperty parameter) {
+    KotlinClass.CreatorParameter declared = creator.parameters().get(index);
+    return declared.hasDefault()
+        && parameter.getInjectableValueId() == null
+        && !parameter.isRequired()
+        && !(omittableIndexes.contains(index)
+            && (declared.type().isNullable() || parameter.getType().isPrimitive()));
+  }
+
+  private @Nullable Object checkArgument(
+      DeserializationContext context,
+      int index,
+      SettableBeanProperty parameter,
+      @Nullable Object value)
+      throws JsonMappingException {
+    KotlinClass.DeclaredType type = creator.parameters().get(index).type();
+    KotlinValueClass valueClass = valueClassesByIndex.get(index);
+    boolean isValid =
+        valueClass == null
+            ? type.admitsValue(value)
+            : value != null || type.isNullable() || valueClass.admitsNull();
+    if (!isValid) {
+      throw KotlinNullability.createError(context, parameter);
+    }
+    // The deserializer that a property's annotation names returns an instance of the value class.
+    return valueClass == null ? value : valueClass.unbox(value);
+  }
+}

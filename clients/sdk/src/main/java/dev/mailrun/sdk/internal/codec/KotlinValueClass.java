@@ -1,0 +1,158 @@
+package dev.mailrun.sdk.internal.codec;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.KeyDeserializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.util.Converter;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
+import java.math.BigInteger;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps a Kotlin value class as the value that it wraps. A property of such a class usually holds
+ * that value "unboxed", without an instance of the class.
+ */
+final class KotlinValueClass {
+  private static final Map<String, Integer> BIT_COUNTS_BY_UNSIGNED_CLASS_NAME =
+      Map.of("kotlin.UByte", 8, "kotlin.UShort", 16, "kotlin.UInt", 32, "kotlin.ULong", 64);
+
+  private final Class<?> type;
+  private final Field field;
+  private final Method boxMethod;
+
+  /** Runs the {@code init} blocks, and returns the unboxed value. */
+  private final Method constructorMethod;
+
+  /** 0 unless the class is one of Kotlin's unsigned integers. */
+  private final int unsignedBitCount;
+
+  /** Null unless the wrapped value is itself of an unboxed value class. */
+  private final @Nullable KotlinValueClass wrappedClass;
+
+  KotlinValueClass(Class<?> type) {
+    this.type = type;
+    this.field = InstanceFields.listDeclared(type).getFirst();
+    KotlinClass.Property property = KotlinClasses.findProperty(field);
+    this.wrappedClass =
+        property != null && isUnboxed(property.type(), field.getType())
+            ? new KotlinValueClass(Objects.requireNonNull(property.type().jvmClass()))
+            : null;
+    this.unsignedBitCount = BIT_COUNTS_BY_UNSIGNED_CLASS_NAME.getOrDefault(type.getName(), 0);
+    try {
+      boxMethod = type.getDeclaredMethod("box-impl", field.getType());
+      constructorMethod = type.getDeclaredMethod("constructor-impl", field.getType());
+    } catch (NoSuchMethodException e) {
+      throw new UnsupportedClassException(type, "it lacks the method " + e.getMessage());
+    }
+    boxMethod.setAccessible(true);
+    constructorMethod.setAccessible(true);
+  }
+
+  /**
+   * Returns whether a member of {@code declared} type and {@code jvmClass} holds a wrapped value.
+   */
+  static boolean isUnboxed(KotlinClass.DeclaredType declared, Class<?> jvmClass) {
+    return declared.jvmClass() != jvmClass
+        && KotlinClasses.hasKind(declared.jvmClass(), KotlinClass.Kind.VALUE_CLASS);
+  }
+
+  /** Returns whether an instance can wrap null. */
+  boolean admitsNull() {
+    KotlinClass.Property property = KotlinClasses.findProperty(field);
+    return property == null || property.type().isNullable();
+  }
+
+  Object box(@Nullable Object unboxed) {
+    return Reflection.invokeMethod(boxMethod, null, unboxed);
+  }
+
+  /** Returns any other {@code value} than an instance of this class as it is. */
+  @Nullable Object unbox(@Nullable Object value) {
+    return value != null && type.isInstance(value) ? InstanceFields.getValue(field, value) : value;
+  }
+
+  Converter<Object, Object> createBoxingConverter(Type unboxedType) {
+    return new FunctionConverter(unboxedType, type, this::box);
+  }
+
+  Converter<Object, Object> createUnboxingConverter(Type unboxedType) {
+    return new FunctionConverter(type, unboxedType, this::unbox);
+  }
+
+  /** Converts an instance to what its JSON shows. */
+  Converter<Object, Object> createWriteConverter() {
+    return new FunctionConverter(type, getJsonType(), this::toJsonValue);
+  }
+
+  Converter<Object, Object> createReadConverter() {
+    return new FunctionConverter(getJsonType(), type, this::fromJsonValue);
+  }
+
+  JsonSerializer<Object> createKeySerializer() {
+    return new JsonSerializer<>() {
+      @Override
+      public void serialize(Object key, JsonGenerator json, SerializerProvider provider)
+          throws IOException {
+        Object value = Objects.requireNonNull(toJsonValue(key), "a key wraps null");
+        provider.findKeySerializer(value.getClass(), null).serialize(value, json, provider);
+      }
+    };
+  }
+
+  KeyDeserializer createKeyDeserializer() {
+    return new KeyDeserializer() {
+      @Override
+      public Object deserializeKey(String key, DeserializationContext context) throws IOException {
+        JavaType keyType = context.getTypeFactory().constructType(getJsonType());
+        return fromJsonValue(
+            context.findKeyDeserializer(keyType, null).deserializeKey(key, context));
+      }
+    };
+  }
+
+  /** Jackson applies no converter to the result of another, so nested value classes share one. */
+  private Type getJsonType() {
+    if (unsignedBitCount > 0) {
+      return BigInteger.class;
+    }
+    return wrappedClass != null ? wrappedClass.getJsonType() : field.getGenericType();
+  }
+
+  private @Nullable Object toJsonValue(Object instance) {
+    if (unsignedBitCount > 0) {
+      return new BigInteger(instance.toString());
+    }
+    Object value = unbox(instance);
+    return wrappedClass == null || value == null
+        ? value
+        : wrappedClass.toJsonValue(wrappedClass.box(value));
+  }
+
+  private Object fromJsonValue(Object value) {
+    Object unboxed =
+        unsignedBitCount > 0
+            ? toUnsigned((BigInteger) value)
+            : wrappedClass == null ? value : wrappedClass.unbox(wrappedClass.fromJsonValue(value));
+    return box(Reflection.invokeMethod(constructorMethod, null, unboxed));
+  }
+
+  private Object toUnsigned(BigInteger number) {
+    if (number.signum() < 0 || number.bitLength() > unsignedBitCount) {
+      throw new IllegalArgumentException(number + " is out of the range of " + type.getName());
+    }
+    return switch (unsignedBitCount) {
+      case Byte.SIZE -> number.byteValue();
+      case Short.SIZE -> number.shortValue();
+      case Integer.SIZE -> number.intValue();
+      default -> number.longValue();
+    };
+  }
+}

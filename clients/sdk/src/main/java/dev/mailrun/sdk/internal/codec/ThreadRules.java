@@ -1,0 +1,70 @@
+package dev.mailrun.sdk.internal.codec;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link CodecRules} of the calling thread. They reach a mapper in this way because an
+ * application's codec, or its handler, may call that mapper itself.
+ */
+public final class ThreadRules {
+  private static final ThreadLocal<Supplier<CodecRules>> SELECTOR = new ThreadLocal<>();
+
+  private record FixedSelector(CodecRules rules) implements Supplier<CodecRules> {
+    @Override
+    public CodecRules get() {
+      return rules;
+    }
+  }
+
+  private ThreadRules() {}
+
+  /** Runs {@code action} with {@code rules}, also inside a handler. */
+  public static <T extends @Nullable Object> T callWithRules(CodecRules rules, Supplier<T> action) {
+    return callWithSelector(new FixedSelector(rules), action);
+  }
+
+  /** Runs {@code handler}, and calls {@code selector} whenever it maps a value itself. */
+  public static void runHandler(Supplier<CodecRules> selector, Runnable handler) {
+    var unused =
+        callWithSelector(
+            selector,
+            () -> {
+              handler.run();
+              return true;
+            });
+  }
+
+  private static <T extends @Nullable Object> T callWithSelector(
+      Supplier<CodecRules> selector, Supplier<T> action) {
+    Supplier<CodecRules> outerSelector = SELECTOR.get();
+    SELECTOR.set(selector);
+    try {
+      return action.get();
+    } finally {
+      SELECTOR.set(outerSelector);
+    }
+  }
+
+  /** Returns the rules of the enclosing {@link #callWithRules}, or null if there is none. */
+  public static @Nullable CodecRules findFixedRules() {
+    return SELECTOR.get() instanceof FixedSelector fixed ? fixed.rules() : null;
+  }
+
+  /** Returns the rules of an encoding or decoding that the calling thread starts now. */
+  static CodecRules selectRules() {
+    Supplier<CodecRules> selector = SELECTOR.get();
+    CodecRules rules = selector == null ? CodecRules.CURRENT : selector.get();
+    return rules.equals(CodecRules.CURRENT)
+            || selector instanceof FixedSelector
+            || !isInitializingClass()
+        ? rules
+        : CodecRules.CURRENT;
+  }
+
+  /** A static value serves all runs, so the run that initializes its class must not affect it. */
+  private static boolean isInitializingClass() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
+  }
+}
