@@ -67,7 +67,12 @@ groups:
       - alert: MailrunClockStep
         expr: max(mailrun_clock_step_seconds) > 1
         labels: {severity: critical}
-        annotations: {summary: Most wall clocks stepped forward. Cluster time follows after 15 minutes}
+        annotations: {summary: "Wall clocks stepped forward. If most did, cluster time follows after 15 minutes"}
+      - alert: MailrunClockAhead
+        expr: max(mailrun_clock_ahead_seconds) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Cluster time is ahead of the wall clocks, and would wait for them after a restart. Set them, or see 'mailrun cluster correct-time'"}
       - alert: MailrunDiskFilling
         expr: mailrun_disk_free_bytes < 2 * 2^30
         for: 5m

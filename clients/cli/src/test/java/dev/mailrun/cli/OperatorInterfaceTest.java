@@ -71,6 +71,18 @@ class OperatorInterfaceTest {
   }
 
   @Test
+  void correctTimeRaisesTheEpochAndLeavesTheClusterServing() throws Exception {
+    long epoch =
+        cluster.runCommand("cluster", "status", "--json").json().path("timeEpoch").asLong();
+
+    JsonNode status = cluster.runCommand("cluster", "correct-time", "--json").json();
+
+    assertThat(status.path("timeEpoch").asLong()).isEqualTo(epoch + 1);
+    assertThat(run("start", "corrected", "wait-sequence", "{\"waits\": []}"))
+        .isEqualTo("Started corrected");
+  }
+
+  @Test
   void describeAndHistoryShowTheStateOfALoop() throws Exception {
     String scan = "{\"sentAtMicros\": 0, \"delivered\": %s, \"parcels\": []}";
     run("send", "parcel", "scan", scan.formatted(false), "--start-workflow=journey");
@@ -183,6 +195,7 @@ class OperatorInterfaceTest {
         List.of(
             "/v1/runs/api/timeouts/hold",
             "/v1/runs/api/timeouts/release",
+            "/v1/cluster/correct-time",
             "/v1/cluster/timeouts/hold",
             "/v1/cluster/timeouts/release")) {
       contract.check(http.post(path, ""), 200);

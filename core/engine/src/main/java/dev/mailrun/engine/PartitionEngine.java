@@ -121,12 +121,12 @@ public final class PartitionEngine {
     return state.getContext().clock().isLagPossible();
   }
 
-  /** Returns whether an entry with {@code upperBound} on true time would set log time back. */
-  public boolean isRewindDue(long upperBound) {
-    return state.getContext().clock().isRewindDue(upperBound);
+  /** Returns whether log time is over 1 s beyond {@code upperBound}, which needs a correction. */
+  public boolean isLogTimeAheadOf(long upperBound) {
+    return state.getContext().clock().isLogTimeAheadOf(upperBound);
   }
 
-  /** Returns the last epoch of cluster time in the log, or 0. */
+  /** Returns the highest time epoch in the log. */
   public long getTimeEpoch() {
     return state.getContext().clock().getTimeEpoch();
   }

@@ -53,6 +53,7 @@ public final class TestPartition {
   public long now = START_TIME;
   public long uncertaintyMillis;
   public long possibleLagMillis;
+  public long correctionEpoch;
   public long timeEpoch;
   public long timeCorrectionMillis;
   public long deadLetterCount;
@@ -122,9 +123,19 @@ public final class TestPartition {
             .setEarliest(now)
             .setLatest(now + uncertaintyMillis)
             .setPossibleLagMs(possibleLagMillis)
+            .setCorrectionEpoch(correctionEpoch)
             .setTimeEpoch(timeEpoch)
             .setTimeCorrectionMs(timeCorrectionMillis)
             .build());
+  }
+
+  /**
+   * Applies the first entry of the next time epoch, in which time has changed by {@code millis}.
+   */
+  public void correctTime(long millis) {
+    now += millis;
+    correctionEpoch++;
+    beginBatch();
   }
 
   public <T> T callPinned(String runId, Function<RunHandle, T> action) {

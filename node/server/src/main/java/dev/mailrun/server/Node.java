@@ -86,7 +86,7 @@ public final class Node {
         .metrics()
         .addGauge(
             "mailrun.clock.step.seconds",
-            "How far a majority of wall clocks is ahead of cluster time",
+            "How far true time is ahead of cluster time if the wall clocks are right",
             () -> context.time().getPossibleLagMillis() / 1e3);
     context.metrics().addGauge("mailrun.disk.free.bytes", "Free disk space", () -> freeDiskBytes);
     context

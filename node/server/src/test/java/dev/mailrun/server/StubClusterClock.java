@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** A clock with the supplied intervals, and neither an epoch nor uptimes. */
+/** A clock with the supplied intervals, and no uptimes. */
 public final class StubClusterClock implements ClusterClock {
   /** A call of {@link #requestUpperBound}. */
   public record UpperBoundRequest(int nodeId, long round) {}
 
   public final List<UpperBoundRequest> requests = new ArrayList<>();
+  public long epoch;
   private final Supplier<Interval> intervals;
   private UpperBoundListener listener;
 
@@ -45,11 +46,18 @@ public final class StubClusterClock implements ClusterClock {
   }
 
   @Override
-  public void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis) {}
+  public void recordLogTime(long logEpoch, long millis) {
+    epoch = Math.max(epoch, logEpoch);
+  }
+
+  @Override
+  public WallComparison compareToWallClocks() {
+    return null;
+  }
 
   @Override
   public long getEpoch() {
-    return 0;
+    return epoch;
   }
 
   @Override

@@ -1,6 +1,10 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.ClusterStatus;
+import dev.mailrun.cluster.wire.StatusRequest;
 import dev.mailrun.sdk.workflow.WaitOptions;
+import dev.mailrun.simulator.cluster.ClusterShape;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.fault.FaultKind;
@@ -8,6 +12,7 @@ import dev.mailrun.simulator.history.Operation;
 import dev.mailrun.simulator.history.RunHistory;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.simulator.workload.Operator;
 import dev.mailrun.simulator.workload.ScriptedWorkflow;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
@@ -15,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 
 /** Clock faults that random schedules rarely combine. */
 final class ClockScenarios {
@@ -38,7 +44,12 @@ final class ClockScenarios {
     runWorkload(simulation);
   }
 
-  /** Log time runs a day ahead, and then the cluster restarts with corrected clocks. */
+  /** Above five nodes, one of them polls the clocks. Those clusters are slow to simulate. */
+  static ClusterShape drawCorrectionShape(RandomGenerator random) {
+    return random.nextInt(4) == 0 ? ClusterShape.drawAnySize(random) : ClusterShape.draw(random);
+  }
+
+  /** Log time runs a day ahead, and then an operator corrects the clocks and cluster time. */
   static void runCorrectedClocks(Simulation simulation) {
     restartWithWallError(simulation, Duration.ofDays(1));
     if (simulation.random.nextBoolean()) {
@@ -52,9 +63,67 @@ final class ClockScenarios {
     }
     simulation.cluster.waitUntil(
         "the runs have started", simulation.clients::isIdle, Simulation.PROGRESS_TIMEOUT);
-    restartWithWallError(simulation, Duration.ZERO);
+    correctClocksAndTime(simulation);
     simulation.cluster.getWorkers().forEach(SimulatedWorker::start);
+    if (simulation.random.nextBoolean()) {
+      // No uptime measures this outage, which must delay no timeout.
+      simulation.scheduler.schedule(
+          Duration.ofMillis(simulation.random.nextInt(1_000, 4_000)),
+          () -> simulation.cluster.getNodes().forEach(SimulatedNode::losePower));
+    }
     runWorkload(simulation);
+  }
+
+  /** All nodes restart with slow wall clocks while timeouts start, and the clocks are then set. */
+  static void runSlowRestart(Simulation simulation) {
+    Workloads workloads = simulation.createWorkloads();
+    workloads.planMixed(10);
+    simulation.cluster.waitUntil(
+        "the nodes have stored log time",
+        () -> simulation.history.countSends() >= 10,
+        Simulation.PROGRESS_TIMEOUT);
+    simulation.scheduler.runFor(Duration.ofMillis(simulation.random.nextInt(1_000, 2_000)));
+    restartWithWallError(simulation, Duration.ofHours(-1));
+    waitUntilNodesAwaitCorrection(simulation);
+    setWallError(simulation.cluster.getNodes(), Duration.ZERO);
+    simulation.scheduler.runFor(Duration.ofMillis(Workloads.DURATION_MILLIS));
+    simulation.heal();
+  }
+
+  /**
+   * Corrects time that is ahead, in a running cluster or in one that a restart has left waiting.
+   */
+  static void correctClocksAndTime(Simulation simulation) {
+    if (simulation.random.nextBoolean()) {
+      restartWithWallError(simulation, Duration.ZERO);
+      waitUntilNodesAwaitCorrection(simulation);
+    } else {
+      setWallError(simulation.cluster.getNodes(), Duration.ZERO);
+    }
+    new Operator(simulation.scheduler, simulation.cluster, simulation.random).correctTime();
+  }
+
+  private static void waitUntilNodesAwaitCorrection(Simulation simulation) {
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    simulation.cluster.waitUntil(
+        "every node is unready and names the command",
+        () ->
+            nodes.stream()
+                .map(SimulatedNode::getMember)
+                .map(member -> member == null ? null : member.findUnreadyCause())
+                .allMatch(cause -> cause != null && cause.contains("correct-time")),
+        Simulation.PROGRESS_TIMEOUT);
+    List<ClusterStatus> statuses = new ArrayList<>();
+    simulation.cluster.executeAdminRequest(
+        nodes.getFirst(),
+        AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
+        response -> statuses.add(response.getStatus()));
+    simulation.cluster.waitUntil(
+        "the status shows that the cluster awaits a correction",
+        () ->
+            statuses.stream()
+                .anyMatch(status -> status.getAwaitingTimeCorrection() && !status.getSettled()),
+        Simulation.PROGRESS_TIMEOUT);
   }
 
   /** One machine is suspended, and the other nodes restart or are cut off at about that time. */

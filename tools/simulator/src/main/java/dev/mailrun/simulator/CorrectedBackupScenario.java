@@ -1,6 +1,7 @@
 package dev.mailrun.simulator;
 
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.StartRun;
@@ -71,12 +72,16 @@ final class CorrectedBackupScenario {
   }
 
   private void startRunsAndCorrectClocks() {
-    // With restarts, cluster time follows the clocks and is rewound. Without, it ignores the step.
+    // After a restart, cluster time has followed the clocks. Otherwise it ignores their step.
     boolean restartsNodes = random.nextBoolean();
     SimulatedCluster source = simulation.cluster;
     var operator = new Operator(scheduler, source, random);
     source.addWorker(workflows);
-    setWallError(Duration.ofDays(1), restartsNodes);
+    if (restartsNodes) {
+      ClockScenarios.restartWithWallError(simulation, Duration.ofDays(1));
+    } else {
+      ClockScenarios.setWallError(source.getNodes(), Duration.ofDays(1));
+    }
     scheduler.runFor(Duration.ofSeconds(1));
     minDeadline = scheduler.getNowMillis() + TIMEOUT_MILLIS;
     operator.executeCommands(
@@ -87,17 +92,13 @@ final class CorrectedBackupScenario {
     }
     operator.executeCommands(SENDER_IDS.stream().map(CorrectedBackupScenario::createSenderStart));
     scheduler.runFor(Duration.ofMillis(random.nextInt(50)));
-    setWallError(Duration.ZERO, restartsNodes);
+    if (restartsNodes) {
+      ClockScenarios.correctClocksAndTime(simulation);
+    } else {
+      ClockScenarios.setWallError(source.getNodes(), Duration.ZERO);
+    }
     // After a step, the lag stays possible until the nodes have compared their clocks again.
     scheduler.runFor(Duration.ofSeconds(restartsNodes ? 0 : 3));
-  }
-
-  private void setWallError(Duration error, boolean restartsNodes) {
-    if (restartsNodes) {
-      ClockScenarios.restartWithWallError(simulation, error);
-    } else {
-      ClockScenarios.setWallError(simulation.cluster.getNodes(), error);
-    }
   }
 
   private static Command createSenderStart(String runId) {
@@ -141,7 +142,7 @@ final class CorrectedBackupScenario {
     operator.executeCommands(
         ORDER_IDS.stream().map(runId -> OrderWorkflows.createSend(runId, "unrelated")));
     for (String runId : ORDER_IDS) {
-      long deadline = operator.describeRun(runId).getOpenWait().getDeadline();
+      long deadline = PartitionClock.getExpiryTime(operator.describeRun(runId).getOpenWait());
       if (deadline < minDeadline || deadline > maxDeadline) {
         throw new Violation(
             "BACKUP-4",

@@ -14,6 +14,7 @@ import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.workload.Operator;
 import dev.mailrun.simulator.workload.OrderWorkflows;
 import java.time.Duration;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Run-to-run sends are pending while the cluster restarts with corrected clocks. */
+/** Run-to-run sends are pending while an operator corrects cluster time. */
 class SendAcrossCorrectionTest {
   private static final String SENDER = "retrying-sender";
   private static final Duration WALL_ERROR = Duration.ofDays(1);
@@ -65,7 +66,7 @@ class SendAcrossCorrectionTest {
     simulation.scheduler.runFor(Duration.ofSeconds(2));
 
     simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
-    ClockScenarios.restartWithWallError(simulation, Duration.ZERO);
+    ClockScenarios.correctClocksAndTime(simulation);
     simulation.cluster.getWorkers().forEach(SimulatedWorker::start);
     for (String runId : SENDER_IDS) {
       operator.submitCommand(
@@ -82,7 +83,9 @@ class SendAcrossCorrectionTest {
         .allMatch(runId -> operator.describeRun(runId + "-target").getEventCount() == 1);
   }
 
-  /** Two nodes keep the earlier time, and commit the send after the others have restarted. */
+  /**
+   * Two nodes keep the earlier time, and commit the send after the others have corrected theirs.
+   */
   @ParameterizedTest
   @CsvSource({
     "1, false",
@@ -109,10 +112,11 @@ class SendAcrossCorrectionTest {
     List<SimulatedNode> minority = fixture.minority();
     List<SimulatedNode> majority = fixture.majority();
 
+    Runnable reconnect =
+        cluster.getNetwork().partition(listMachines(minority), listMachines(majority));
     minority.forEach(node -> node.getProcess().pause(false));
     majority.forEach(SimulatedNode::kill);
-    ClockScenarios.setWallError(cluster.getNodes(), Duration.ZERO);
-    majority.forEach(SimulatedNode::start);
+    restartInNextEpoch(cluster, majority);
     operator.executeCommands(Stream.of(OrderWorkflows.createStart(receiverId, 600_000)));
     majority.forEach(node -> node.getProcess().pause(false));
     minority.forEach(node -> node.getProcess().resume());
@@ -122,6 +126,7 @@ class SendAcrossCorrectionTest {
         () -> operator.describeRun(senderId).getHistoryLength() > 0,
         Operator.TIMEOUT);
     minority.forEach(node -> node.getProcess().pause(false));
+    reconnect.run();
     // Attempts from before the rewind would reach the receiver.
     majority.forEach(node -> node.getProcess().resetConnections());
     majority.forEach(node -> node.getProcess().resume());
@@ -158,8 +163,7 @@ class SendAcrossCorrectionTest {
       fixture.simulation().scheduler.runFor(Duration.ofSeconds(2));
 
       fixture.minority().forEach(node -> node.getProcess().pause(true));
-      ClockScenarios.setWallError(cluster.getNodes(), Duration.ZERO);
-      fixture.majority().forEach(SimulatedNode::start);
+      restartInNextEpoch(cluster, fixture.majority());
       operator.executeCommands(Stream.of(OrderWorkflows.createStart(receiverId, 600_000)));
       fixture.minority().forEach(node -> node.getProcess().resume());
       cluster.waitUntil(
@@ -200,7 +204,6 @@ class SendAcrossCorrectionTest {
                 })));
     Duration wallError = Duration.ofSeconds(45);
     ClockScenarios.restartWithWallError(simulation, wallError);
-    // The next epoch is then the higher one.
     simulation.scheduler.runFor(wallError.plusSeconds(5));
     String senderId =
         SENDER_IDS.stream()
@@ -219,6 +222,23 @@ class SendAcrossCorrectionTest {
     List<SimulatedNode> majority =
         cluster.getNodes().stream().filter(node -> !minority.contains(node)).toList();
     return new Fixture(simulation, operator, senderId, minority, majority);
+  }
+
+  /** The controller may lack its majority, so the epoch reaches the clocks without a map. */
+  private static void restartInNextEpoch(SimulatedCluster cluster, List<SimulatedNode> nodes) {
+    ClockScenarios.setWallError(cluster.getNodes(), Duration.ZERO);
+    nodes.forEach(SimulatedNode::start);
+    cluster.waitUntil(
+        "the nodes have started",
+        () -> nodes.stream().allMatch(SimulatedNode::isInMap),
+        Operator.TIMEOUT);
+    for (SimulatedNode node : nodes) {
+      node.getProcess().execute(() -> node.getMember().getClock().recordLogTime(1, 0));
+    }
+  }
+
+  private static List<Machine> listMachines(List<SimulatedNode> nodes) {
+    return nodes.stream().map(SimulatedNode::getMachine).toList();
   }
 
   private static List<SimulatedNode> listReplicaNodes(SimulatedCluster cluster, String runId) {

@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Drain.class,
       ClusterCommand.Activate.class,
       ClusterCommand.Remove.class,
+      ClusterCommand.CorrectTime.class,
       ClusterCommand.Recover.class
     })
 public final class ClusterCommand {
@@ -109,6 +110,16 @@ public final class ClusterCommand {
     JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
       return Polling.retryCall(
           wait == null ? Duration.ZERO : wait, POLL_INTERVAL, () -> client.call(STATUS));
+    }
+  }
+
+  @Command(
+      name = "correct-time",
+      description = "Set cluster time to that of the nodes' wall clocks, which must be right.")
+  static final class CorrectTime extends StatusCommand {
+    @Override
+    JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+      return client.call(ApiRequest.of("POST", "v1", "cluster", "correct-time"));
     }
   }
 

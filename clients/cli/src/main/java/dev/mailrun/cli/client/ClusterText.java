@@ -20,6 +20,7 @@ final class ClusterText {
             "Timeouts",
             row ->
                 row.path("timeoutsHeld").asBoolean() ? "held; see 'mailrun timeouts release'" : "")
+        .add("Time", ClusterText::formatTime)
         .addField("Replication factor", "replicationFactor")
         .add("Controller nodes", row -> Columns.formatValue(row.at("/controller/replicaNodeIds")))
         .add(
@@ -39,6 +40,9 @@ final class ClusterText {
     if (!status.path("controllerAvailable").asBoolean()) {
       return "no controller answered; this is the view of one node";
     }
+    if (status.path("awaitingTimeCorrection").asBoolean()) {
+      return "no cluster time; waiting for the wall clocks or 'mailrun cluster correct-time'";
+    }
     if (status.path("awaitingRestore").asBoolean()) {
       return "waiting for 'mailrun restore'";
     }
@@ -56,6 +60,14 @@ final class ClusterText {
                     .formatted(
                         row.path("host").asText(), row.path("groupCount").asInt(), groupCount))
         .collect(Collectors.joining("; "));
+  }
+
+  private static String formatTime(JsonNode status) {
+    long aheadSeconds = status.path("timeAheadMs").asLong() / 1_000;
+    return aheadSeconds == 0
+        ? ""
+        : aheadSeconds
+            + " s ahead of the wall clocks; if they are right, run 'mailrun cluster correct-time'";
   }
 
   private static void printNodes(JsonNode nodes, PrintWriter output) {

@@ -52,7 +52,9 @@ public final class DescribeCommand extends ClientCommand {
         wait.has("retriedStep") ? "backoff of step " + wait.get("retriedStep").asText() : "sleep";
     String names = wait.path("names").isEmpty() ? sleep : Columns.formatValue(wait.path("names"));
     String deadline = Columns.formatTime(wait.path("deadline"));
-    return deadline.isEmpty() ? names : names + " until " + deadline;
+    String postponement =
+        wait.has("postponedMs") ? ", postponed by " + wait.get("postponedMs") + " ms" : "";
+    return deadline.isEmpty() ? names : names + " until " + deadline + postponement;
   }
 
   static String formatFailure(JsonNode owner) {

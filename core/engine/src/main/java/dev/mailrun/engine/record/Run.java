@@ -15,6 +15,7 @@ import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.mailbox.EventList;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.mailbox.NameQueues;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.WaitEntry;
 
@@ -114,9 +115,9 @@ public final class Run {
         && !record.hasReadSearch();
   }
 
-  /** Returns the deadline of the open wait, or {@link Long#MAX_VALUE}. */
+  /** Returns the log time at which the open wait times out, or {@link Long#MAX_VALUE}. */
   public long getDeadline() {
     WaitEntry wait = record.getOpenWait();
-    return wait.hasDeadline() ? wait.getDeadline() : Long.MAX_VALUE;
+    return wait.hasDeadline() ? PartitionClock.getExpiryTime(wait) : Long.MAX_VALUE;
   }
 }

@@ -15,26 +15,20 @@ import java.util.List;
  * exceeds the elapsed time is counted. The bound may also rise with the catch-up, so a jump that
  * the leader has measured in full counts whatever the gap does.
  */
-public final class CatchUpCounter {
+public class CatchUpCounter {
   /**
    * A smaller reduction of the gap is jitter. Timeouts that start during a possible lag are longer
    * by this amount, since it is not counted.
    */
   static final long TOLERANCE_MILLIS = 50;
 
-  /** While a lag is possible, a leader writes entries more often than this. */
-  private static final long MAX_ENTRY_INTERVAL_MILLIS = 1_000;
-
   /** A monotonic clock gains less than 1 in this. */
   private static final long DRIFT_DIVISOR = 2_000;
 
   private long gapMillis;
-  private long totalMillis;
+  protected long totalMillis;
   private long pendingMillis;
   private List<MachineUptime> uptimes;
-
-  /** The part of the current entry's advance of log time that is certainly no jump. */
-  private long measuredMillis;
 
   public CatchUpCounter(CatchUpState state) {
     this.gapMillis = state.getGapMs();
@@ -61,20 +55,6 @@ public final class CatchUpCounter {
   }
 
   /**
-   * Follows {@link #recordEntry} in rewound time, where an advance that no machine has measured may
-   * be a forward correction. Before version 3 nothing is measured, and both methods count a jump.
-   */
-  public void recordRewoundEntry(CommandBatch batch, long advanceMillis, long previousTotalMillis) {
-    if (advanceMillis - batch.getElapsedMs() > MAX_ENTRY_INTERVAL_MILLIS) {
-      long jumpMillis = advanceMillis - measuredMillis;
-      totalMillis =
-          batch.hasElapsedMs()
-              ? Math.max(totalMillis, previousTotalMillis + jumpMillis)
-              : totalMillis + jumpMillis;
-    }
-  }
-
-  /**
    * Records a log entry.
    *
    * @param advanceMillis how far the entry advanced log time
@@ -82,7 +62,7 @@ public final class CatchUpCounter {
    */
   public void recordEntry(
       CommandBatch batch, long advanceMillis, long newGapMillis, long possibleLagMillis) {
-    measuredMillis = measureElapsedMillis(batch);
+    long measuredMillis = measureElapsedMillis(batch);
     uptimes = batch.getUptimesList();
     if (!isLagPossible() && possibleLagMillis <= TOLERANCE_MILLIS) {
       return;
@@ -112,29 +92,27 @@ public final class CatchUpCounter {
   }
 
   /**
-   * Unlike the leader's measurement, an uptime spans restarts and pauses of processes. The width of
-   * the interval is subtracted, because that much of a jump may reach log time only later.
+   * Returns the part of the advance of log time that is certainly no jump. Unlike the leader's
+   * measurement, an uptime spans restarts and pauses of processes. The width of the interval is
+   * subtracted, because that much of a jump may reach log time only later.
    */
-  private long measureElapsedMillis(CommandBatch batch) {
-    // The least among the workers counts: one that was suspended too may have opened a wait since.
-    long elapsedMillis =
-        uptimes.stream()
-            .filter(previous -> previous.getWorkerInstanceId() != 0)
-            .mapToLong(previous -> measureMillisSince(previous, batch))
-            .min()
-            .orElse(0);
-    for (MachineUptime previous : uptimes) {
-      if (previous.getWorkerInstanceId() == 0) {
-        elapsedMillis = Math.max(elapsedMillis, measureMillisSince(previous, batch));
-      }
-    }
+  protected final long measureElapsedMillis(CommandBatch batch) {
+    long elapsedMillis = measureUptimeMillis(uptimes, batch);
     long widthMillis = Math.max(batch.getLatest() - batch.getEarliest(), 0);
     return Math.max(
         batch.getElapsedMs(),
         elapsedMillis - Math.ceilDiv(elapsedMillis, DRIFT_DIVISOR) - widthMillis);
   }
 
-  private static long measureMillisSince(MachineUptime previous, CommandBatch batch) {
+  protected long measureUptimeMillis(List<MachineUptime> previousUptimes, CommandBatch batch) {
+    long elapsedMillis = 0;
+    for (MachineUptime previous : previousUptimes) {
+      elapsedMillis = Math.max(elapsedMillis, measureMillisSince(previous, batch));
+    }
+    return elapsedMillis;
+  }
+
+  protected static long measureMillisSince(MachineUptime previous, CommandBatch batch) {
     for (MachineUptime current : batch.getUptimesList()) {
       if (current.getNodeId() == previous.getNodeId()
           && current.getBootId() == previous.getBootId()

@@ -6,20 +6,19 @@ import dev.mailrun.engine.format.RewindState;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.PartitionPolicy;
-import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.WaitEntry;
 
 /**
  * The present rules of time.
  *
- * <p>A rewind sets log time back after it has run ahead of cluster time, so that recorded times and
- * deadlines are in cluster time again. Index time is log time plus the sum of all rewinds. An index
- * entry that falls due too soon only causes the command that adjusts its run. The clocks may also
- * be wrong now, not before. So relative timeouts treat the rewound time as a possible lag, and
- * retention counts from the highest log time.
+ * <p>Only the first entry of a time epoch, which an operator begins, sets log time back. After such
+ * a rewind, recorded times and deadlines are in cluster time again. Index time is log time plus the
+ * sum of all rewinds. An index entry that falls due too soon only causes the command that adjusts
+ * its run. Retention counts from the highest log time, so a wrong correction deletes nothing early.
  *
- * <p>A deadline is fixed, unless log time may have lagged when the wait opened: it then moves by
- * each later {@linkplain CatchUpCounter catch-up}, so the duration is preserved.
+ * <p>Nothing else moves a deadline. If log time may have lagged when a wait opened, each later
+ * {@linkplain CatchUpCounter catch-up} postpones the timeout beyond it, which preserves the
+ * duration.
  */
 public class LogClock implements PartitionClock {
   /** If log time is less far ahead, it pauses instead. */
@@ -31,7 +30,7 @@ public class LogClock implements PartitionClock {
   private final long latest;
 
   /** How far true time is beyond {@link #latest} if cluster time lags. */
-  private final long possibleLagMillis;
+  protected final long possibleLagMillis;
 
   public LogClock(PartitionMetadata stored) {
     rewinds = stored.getRewinds();
@@ -44,24 +43,33 @@ public class LogClock implements PartitionClock {
   /** Creates the clock of the entry {@code batch}, which follows that of {@code previous}. */
   protected LogClock(LogClock previous, CommandBatch batch, boolean isRestoring) {
     long upperBound = Math.max(batch.getEarliest(), batch.getLatest()) + batch.getPossibleLagMs();
-    boolean isRewind = batch.getEarliest() > 0 && previous.isRewindDue(upperBound);
+    boolean isRewind = previous.isRewoundBy(batch, upperBound);
     now = isRewind ? batch.getEarliest() : Math.max(previous.now, batch.getEarliest());
     RewindState state = isRewind ? previous.addRewind(now, upperBound) : previous.rewinds;
-    state = recordEpoch(state, batch, now == previous.now ? now + 1 : now);
-    // The start time of a restored run is from another cluster, whose epochs are unrelated.
-    rewinds =
-        isRestoring && state.getTimeEpoch() != 0
-            ? state.toBuilder().setEpochStartTime(now + 1).build()
-            : state;
+    rewinds = previous.recordEpoch(state, batch, now, isRestoring);
     latest = Math.max(now, batch.getLatest());
     possibleLagMillis = Math.max(batch.getLatest() + batch.getPossibleLagMs() - latest, 0);
-    var counter = new CatchUpCounter(previous.catchUp);
-    long advanceMillis = now - previous.now;
-    counter.recordEntry(batch, advanceMillis, latest + possibleLagMillis - now, possibleLagMillis);
-    if (previous.getRewoundMillis() > 0) {
-      counter.recordRewoundEntry(batch, advanceMillis, previous.catchUp.getTotalMs());
-    }
+    CatchUpCounter counter = previous.createCounter(previous.catchUp);
+    counter.recordEntry(
+        batch, now - previous.now, latest + possibleLagMillis - now, possibleLagMillis);
     catchUp = counter.getState();
+  }
+
+  /** A possible lag prevents no rewind, because the epoch has no second chance to cause one. */
+  protected boolean isRewoundBy(CommandBatch batch, long upperBound) {
+    return batch.getCorrectionEpoch() > getTimeEpoch() && isLogTimeAheadOf(batch.getLatest());
+  }
+
+  /** Returns {@code state} with the epoch of {@code batch}, the entry after that of this clock. */
+  protected RewindState recordEpoch(
+      RewindState state, CommandBatch batch, long nextLogTime, boolean isRestoring) {
+    return batch.getCorrectionEpoch() > getTimeEpoch()
+        ? state.toBuilder().setCorrectionEpoch(batch.getCorrectionEpoch()).build()
+        : state;
+  }
+
+  protected CatchUpCounter createCounter(CatchUpState state) {
+    return new CatchUpCounter(state);
   }
 
   @Override
@@ -72,7 +80,7 @@ public class LogClock implements PartitionClock {
   @Override
   public void writeTo(PartitionMetadata.Builder metadata) {
     metadata.setLogTime(now).setCatchUp(catchUp);
-    if (rewinds.getTotalMs() > 0 || rewinds.getTimeEpoch() != 0) {
+    if (!rewinds.equals(RewindState.getDefaultInstance())) {
       metadata.setRewinds(rewinds);
     }
   }
@@ -93,22 +101,17 @@ public class LogClock implements PartitionClock {
   }
 
   @Override
-  public long getMaxTrueTime() {
-    return latest + possibleLagMillis;
-  }
-
-  @Override
   public long getTimeEpoch() {
-    return rewinds.getTimeEpoch();
+    return rewinds.getCorrectionEpoch();
   }
 
   @Override
   public boolean isLagPossible() {
-    return catchUp.getGapMs() > 0 || getRewoundMillis() > 0;
+    return catchUp.getGapMs() > 0;
   }
 
   @Override
-  public boolean isRewindDue(long upperBound) {
+  public boolean isLogTimeAheadOf(long upperBound) {
     return upperBound < now - REWIND_THRESHOLD_MILLIS;
   }
 
@@ -119,7 +122,7 @@ public class LogClock implements PartitionClock {
 
   @Override
   public void computeDeadline(WaitEntry.Builder wait) {
-    wait.clearPossibleLagMs().clearTotalCatchUpMs();
+    wait.clearPossibleLagMs().clearTotalCatchUpMs().clearPostponedMs();
     if (!wait.hasTimeoutMs()) {
       return;
     }
@@ -131,21 +134,16 @@ public class LogClock implements PartitionClock {
     long marginMillis = Math.min(possibleLagMillis, CatchUpCounter.TOLERANCE_MILLIS);
     long deadline = Millis.addSaturated(latest + marginMillis, wait.getTimeoutMs());
     wait.setDeadline(Math.min(deadline, maxDeadline));
-    long lagMillis = Math.max(possibleLagMillis, getLagOfRewoundTime());
+    long lagMillis = getMaxCatchUpMillis();
     if (lagMillis > marginMillis && deadline < maxDeadline) {
       wait.setPossibleLagMs(Math.min(lagMillis - marginMillis, maxDeadline - deadline))
           .setTotalCatchUpMs(catchUp.getTotalMs());
     }
   }
 
-  /** Slow clocks also lack the unknown time since the highest log time was reached. */
-  protected long getLagOfRewoundTime() {
-    return getRewoundMillis() > 0 ? Long.MAX_VALUE : 0;
-  }
-
-  /** Returns how far true time may be beyond {@link #latest} if a rewind followed slow clocks. */
-  protected final long getRewoundMillis() {
-    return Math.max(rewinds.getHighestLogTime() - latest, 0);
+  /** Returns how far log time may still catch up. */
+  protected long getMaxCatchUpMillis() {
+    return possibleLagMillis;
   }
 
   @Override
@@ -167,31 +165,37 @@ public class LogClock implements PartitionClock {
     }
     record
         .setTotalRewindMs(rewinds.getTotalMs())
-        .setPrecedesRewind(true)
         .clearEarlyTimerAt()
         .setDispatchAt(subtractIfSet(record.getDispatchAt(), rewindMillis))
         .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis));
     prepareRewind(record, rewindMillis);
     WaitEntry wait = record.getOpenWait();
     // The wait opened before the rewind, but log time does not tell how long before.
-    long deadline = Millis.addSaturated(rewinds.getRewoundAt(), wait.getTimeoutMs());
-    if (wait.hasTimeoutMs() && deadline < wait.getDeadline()) {
-      record.setOpenWait(
-          wait.toBuilder()
-              .setDeadline(deadline)
-              .setPossibleLagMs(wait.getPossibleLagMs() + wait.getDeadline() - deadline)
-              .setTotalCatchUpMs(rewinds.getTotalCatchUpMs()));
+    long maxExpiryTime = Millis.addSaturated(rewinds.getRewoundAt(), wait.getTimeoutMs());
+    if (wait.hasTimeoutMs() && maxExpiryTime < PartitionClock.getExpiryTime(wait)) {
+      record.setOpenWait(advanceTimeout(wait, maxExpiryTime));
       applyCatchUp(record, catchUp.getTotalMs());
     }
     return true;
   }
 
+  /** The new time is an upper bound, so no catch-up of an earlier lag applies to it. */
+  protected WaitEntry.Builder advanceTimeout(WaitEntry wait, long expiryTime) {
+    long deadline = Math.min(wait.getDeadline(), expiryTime);
+    return wait.toBuilder()
+        .setDeadline(deadline)
+        .setPostponedMs(expiryTime - deadline)
+        .clearPossibleLagMs()
+        .clearTotalCatchUpMs();
+  }
+
+  protected WaitEntry.Builder postponeTimeout(WaitEntry wait, long millis) {
+    return wait.toBuilder().setPostponedMs(wait.getPostponedMs() + millis);
+  }
+
   /** Precedes the limit that a rewind sets on the deadline, which so covers an earlier catch-up. */
   protected void prepareRewind(RunRecord.Builder record, long rewindMillis) {
     applyCatchUp(record, rewinds.getTotalCatchUpMs());
-    if (record.hasOpenDelivery()) {
-      record.setDeliveryRewindMs(record.getDeliveryRewindMs() + rewindMillis);
-    }
   }
 
   @Override
@@ -222,7 +226,7 @@ public class LogClock implements PartitionClock {
     record
         .setRunnableSince(subtractIfSet(record.getRunnableSince(), rewinds.getTotalMs()))
         .clearTotalRewindMs();
-    // A restore adds the possible lag to the deadline.
+    // A restore postpones the timeout by its possible lag.
     if (record.getOpenWait().getPossibleLagMs() > catchUp.getGapMs()) {
       record.getOpenWaitBuilder().setPossibleLagMs(catchUp.getGapMs());
     }
@@ -235,27 +239,6 @@ public class LogClock implements PartitionClock {
     initializeRecord(record);
   }
 
-  @Override
-  public void addEpochAfterDelivery(SendEvent.Builder send, RunRecord.Builder sender) {
-    if (sender.getTotalRewindMs() - sender.getDeliveryRewindMs() < rewinds.getEpochStartTotalMs()) {
-      send.setPrecedesTimeEpoch(rewinds.getTimeEpoch())
-          .setTimeCorrectionMs(rewinds.getTimeCorrectionMs());
-    }
-  }
-
-  /** That must be the current epoch, since no other is stored. */
-  @Override
-  public boolean isStartedInEpoch(RunRecord.Builder receiver, SendEvent send) {
-    long timeEpoch = send.getPrecedesTimeEpoch();
-    long correctionMillis = send.getTimeCorrectionMs();
-    long startedAt = receiver.getStartedAt();
-    return timeEpoch != 0
-        && timeEpoch == rewinds.getTimeEpoch()
-        && !receiver.getPrecedesRewind()
-        && startedAt >= rewinds.getEpochStartTime()
-        && (correctionMillis == 0 || startedAt > send.getDeliveryStamp() - correctionMillis);
-  }
-
   private RewindState addRewind(long earliest, long upperBound) {
     return rewinds.toBuilder()
         .setTotalMs(rewinds.getTotalMs() + now - earliest)
@@ -265,22 +248,8 @@ public class LogClock implements PartitionClock {
         .build();
   }
 
-  /** Records the epoch of {@code batch}, if it begins one. */
-  private static RewindState recordEpoch(RewindState rewinds, CommandBatch batch, long startTime) {
-    long timeEpoch = batch.getTimeEpoch();
-    if (timeEpoch == 0 || timeEpoch == rewinds.getTimeEpoch()) {
-      return rewinds;
-    }
-    return rewinds.toBuilder()
-        .setTimeEpoch(timeEpoch)
-        .setTimeCorrectionMs(batch.getTimeCorrectionMs())
-        .setEpochStartTotalMs(rewinds.getTotalMs())
-        .setEpochStartTime(startTime)
-        .build();
-  }
-
-  /** Moves the open wait's deadline by the catch-up since the last call. Returns whether it did. */
-  private static boolean applyCatchUp(RunRecord.Builder record, long totalCatchUpMillis) {
+  /** Postpones the open wait by the catch-up since the last call. Returns whether it did. */
+  private boolean applyCatchUp(RunRecord.Builder record, long totalCatchUpMillis) {
     WaitEntry wait = record.getOpenWait();
     long shiftMillis =
         Math.min(wait.getPossibleLagMs(), totalCatchUpMillis - wait.getTotalCatchUpMs());
@@ -288,8 +257,7 @@ public class LogClock implements PartitionClock {
       return false;
     }
     record.setOpenWait(
-        wait.toBuilder()
-            .setDeadline(wait.getDeadline() + shiftMillis)
+        postponeTimeout(wait, shiftMillis)
             .setPossibleLagMs(wait.getPossibleLagMs() - shiftMillis)
             .setTotalCatchUpMs(wait.getTotalCatchUpMs() + shiftMillis));
     return true;

@@ -4,7 +4,6 @@ import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.PartitionPolicy;
-import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.WaitEntry;
 
 /**
@@ -22,6 +21,11 @@ public interface PartitionClock {
     return totalMillis == 0 ? logTime : Millis.addSaturated(Math.max(logTime, 0), totalMillis);
   }
 
+  /** Returns the log time at which {@code wait}, which has a deadline, times out. */
+  static long getExpiryTime(WaitEntry wait) {
+    return wait.getDeadline() + wait.getPostponedMs();
+  }
+
   long getLogTime();
 
   /** Returns how far index time is ahead of log time, which is normally 0. */
@@ -33,9 +37,6 @@ public interface PartitionClock {
 
   /** Returns an upper bound on cluster time at the proposal of the entry. */
   long getLatestTime();
-
-  /** Returns an upper bound on true time at the proposal, which holds also if cluster time lags. */
-  long getMaxTrueTime();
 
   /** Returns whether {@code deadline}, a log time of an adjusted record, has certainly passed. */
   default boolean isExpired(long deadline) {
@@ -73,19 +74,13 @@ public interface PartitionClock {
   /** Adopts a record of a backup. */
   void importRecord(RunRecord.Builder record);
 
-  /** Adds the current epoch to {@code send} if a rewind lies between its commit and that epoch. */
-  void addEpochAfterDelivery(SendEvent.Builder send, RunRecord.Builder sender);
-
-  /** Returns whether the run started in the epoch that {@code send} names, and after its commit. */
-  boolean isStartedInEpoch(RunRecord.Builder receiver, SendEvent send);
-
   /** Returns whether log time may lag, so that an interval without entries delays timeouts. */
   boolean isLagPossible();
 
-  /** Returns whether an entry with {@code upperBound} on true time would set log time back. */
-  boolean isRewindDue(long upperBound);
+  /** Returns whether log time is over 1 s beyond {@code upperBound}, which needs a correction. */
+  boolean isLogTimeAheadOf(long upperBound);
 
-  /** Returns the last epoch of cluster time in the log, or 0. */
+  /** Returns the highest time epoch in the log. */
   long getTimeEpoch();
 
   /** Returns the clock of the next entry, whose commands have {@code policy}. */

@@ -43,7 +43,7 @@ class DeliveryFenceTest extends EngineTestBase {
   @Test
   void sendThatIsPendingAtARewindIsAnswered() {
     run.sendToRun("absent", "a");
-    partition.now -= RETENTION_MILLIS;
+    partition.correctTime(-RETENTION_MILLIS);
 
     assertThat(deliverAndGetResult()).isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
   }

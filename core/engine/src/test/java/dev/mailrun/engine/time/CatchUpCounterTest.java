@@ -22,10 +22,10 @@ class CatchUpCounterTest {
   @Test
   void storedUptimeSeparatesAnOutageFromTheCatchUpThatEndsIt() {
     var counter = new CatchUpCounter(CatchUpState.getDefaultInstance());
-    counter.recordEntry(RewindTest.createBatch(1, 1, 0).build(), 0, 60_000, 60_000);
+    counter.recordEntry(createBatch(0).build(), 0, 60_000, 60_000);
     var restarted = new CatchUpCounter(counter.getState());
 
-    restarted.recordEntry(RewindTest.createBatch(1, 1, 20_000).build(), 80_000, 0, 0);
+    restarted.recordEntry(createBatch(20_000).build(), 80_000, 0, 0);
 
     assertThat(restarted.getTotalMillis()).isEqualTo(60_010);
   }
@@ -54,5 +54,29 @@ class CatchUpCounterTest {
         batch.setElapsedIsComplete(isComplete).build(), advanceMillis, newGapMillis, newGapMillis);
 
     assertThat(counter.getTotalMillis()).as(description).isEqualTo(expectedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 7", "1, 8"})
+  void uptimeOfAnotherMachineOrBootMeasuresNothing(int nodeId, long bootId) {
+    var counter = new CatchUpCounter(CatchUpState.getDefaultInstance());
+    counter.recordEntry(createBatch(0).build(), 0, 60_000, 60_000);
+    CommandBatch.Builder batch = createBatch(80_000);
+    batch.getUptimesBuilder(0).setNodeId(nodeId).setBootId(bootId);
+
+    counter.recordEntry(batch.build(), 80_000, 0, 0);
+
+    assertThat(counter.getTotalMillis()).isEqualTo(80_000);
+  }
+
+  private static CommandBatch.Builder createBatch(long uptimeMillis) {
+    CommandBatch.Builder batch = CommandBatch.newBuilder().setElapsedMs(0);
+    batch
+        .addUptimesBuilder()
+        .setNodeId(1)
+        .setBootId(7)
+        .setMinMs(uptimeMillis)
+        .setMaxMs(uptimeMillis);
+    return batch;
   }
 }

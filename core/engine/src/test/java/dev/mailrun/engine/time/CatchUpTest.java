@@ -35,12 +35,16 @@ class CatchUpTest extends EngineTestBase {
   }
 
   @Test
-  void catchUpDoesNotShortenTimeout() {
+  void catchUpNeitherShortensTheTimeoutNorMovesItsDeadline() {
     run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    long deadline = run.describe().getOpenWait().getDeadline();
     catchUp(LAG_MILLIS);
+    partition.beginBatch();
+    assertThat(run.describe().getOpenWait().getDeadline()).isEqualTo(deadline);
 
     assertThat(measureTimeout(() -> {})).isEqualTo(TIMEOUT_MILLIS);
-    assertThat(run.getLastWait().getDeadline()).isEqualTo(partition.now);
+    assertThat(run.getLastWait().getDeadline()).isEqualTo(deadline);
+    assertThat(run.getLastWait().getPostponedMs()).isEqualTo(partition.now - deadline);
   }
 
   @ParameterizedTest
@@ -69,13 +73,21 @@ class CatchUpTest extends EngineTestBase {
   }
 
   @Test
+  void workerCannotPostponeATimeout() {
+    run.openWait(createWait("a").setTimeoutMs(500).setPostponedMs(LAG_MILLIS));
+
+    assertThat(measureTimeout(() -> {})).isEqualTo(500 + TOLERANCE_MILLIS);
+  }
+
+  @Test
   void eventAfterCatchUpWins() {
     run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS).setCloseOnTimeout(true));
     catchUp(LAG_MILLIS);
 
     assertThat(run.send("a", "r1").getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
     assertThat(run.getLastWait().getResolution()).isEqualTo(WAIT_RESOLUTION_EVENTS);
-    assertThat(run.getLastWait().getDeadline()).isEqualTo(partition.now + TIMEOUT_MILLIS);
+    assertThat(PartitionClock.getExpiryTime(run.getLastWait()))
+        .isEqualTo(partition.now + TIMEOUT_MILLIS);
   }
 
   @Test

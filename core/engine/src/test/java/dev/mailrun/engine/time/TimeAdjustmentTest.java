@@ -14,6 +14,7 @@ import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.WaitEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,8 +59,8 @@ class TimeAdjustmentTest extends EngineTestBase {
     TestRun restored = restoreRun();
     run.expire();
 
-    assertThat(restored.describe().getOpenWait().getDeadline())
-        .isEqualTo(run.describe().getOpenWait().getDeadline())
+    assertThat(PartitionClock.getExpiryTime(restored.describe().getOpenWait()))
+        .isEqualTo(PartitionClock.getExpiryTime(run.describe().getOpenWait()))
         .isLessThan(partition.now + 2 * TIMEOUT_MILLIS);
   }
 
@@ -68,13 +69,16 @@ class TimeAdjustmentTest extends EngineTestBase {
   void restoreDoesNotShortenATimeoutThatOpenedDuringALag(boolean hasCaughtUp) {
     partition.possibleLagMillis = HOUR_MILLIS;
     run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
-    long expectedDeadline = partition.now + HOUR_MILLIS + TIMEOUT_MILLIS;
+    long deadline = run.describe().getOpenWait().getDeadline();
+    long expectedExpiryTime = partition.now + HOUR_MILLIS + TIMEOUT_MILLIS;
     if (hasCaughtUp) {
       partition.possibleLagMillis = 0;
       moveTime(HOUR_MILLIS);
     }
 
-    assertThat(restoreRun().describe().getOpenWait().getDeadline()).isEqualTo(expectedDeadline);
+    WaitEntry restored = restoreRun().describe().getOpenWait();
+    assertThat(restored.getDeadline()).isEqualTo(deadline);
+    assertThat(PartitionClock.getExpiryTime(restored)).isEqualTo(expectedExpiryTime);
   }
 
   @Test
@@ -90,7 +94,7 @@ class TimeAdjustmentTest extends EngineTestBase {
 
   @ParameterizedTest
   @ValueSource(longs = {-HOUR_MILLIS, HOUR_MILLIS})
-  void descriptionAndListingShowTheCorrectedDeadline(long correctionMillis) {
+  void descriptionAndListingShowTheCorrectedExpiryTime(long correctionMillis) {
     partition.possibleLagMillis = Math.max(correctionMillis, 0);
     run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
     partition.possibleLagMillis = 0;
@@ -102,7 +106,7 @@ class TimeAdjustmentTest extends EngineTestBase {
             partition.store, SlotRange.ALL, query, partition.engine.getContext());
 
     assertThat(List.of(run.describe(), page.getRuns(0)))
-        .map(description -> description.getOpenWait().getDeadline())
+        .map(description -> PartitionClock.getExpiryTime(description.getOpenWait()))
         .containsOnly(partition.now + TIMEOUT_MILLIS);
   }
 
@@ -112,8 +116,12 @@ class TimeAdjustmentTest extends EngineTestBase {
   }
 
   private void moveTime(long millis) {
-    partition.now += millis;
-    partition.beginBatch();
+    if (millis < 0) {
+      partition.correctTime(millis);
+    } else {
+      partition.now += millis;
+      partition.beginBatch();
+    }
   }
 
   private TestRun restoreRun() {

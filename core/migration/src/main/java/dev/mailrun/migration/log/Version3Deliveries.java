@@ -26,13 +26,13 @@ class Version3Deliveries extends DeliveryFence {
 
   @Override
   public long createStamp(LogContext context) {
-    return context.clock().getMaxTrueTime();
+    return getClock(context).getMaxTrueTime();
   }
 
   @Override
   public void addressSend(SendEvent.Builder send, Run sender, LogContext context) {
     super.addressSend(send, sender, context);
-    context.clock().addEpochAfterDelivery(send, sender.record);
+    getClock(context).addEpochAfterDelivery(send, sender.record);
   }
 
   @Override
@@ -48,7 +48,7 @@ class Version3Deliveries extends DeliveryFence {
 
   @Override
   public @Nullable CommandResult checkNewEvent(Run run, SendEvent send, LogContext context) {
-    if (send.getDeliveryStamp() == 0 || !context.clock().isStartedInEpoch(run.record, send)) {
+    if (send.getDeliveryStamp() == 0 || !getClock(context).isStartedInEpoch(run.record, send)) {
       return null;
     }
     // An attempt with another precedesTimeEpoch must not store the event after this answer.
@@ -60,5 +60,9 @@ class Version3Deliveries extends DeliveryFence {
   @Override
   public boolean recordAnswer(Run run, Command command) {
     return super.recordAnswer(run, command) || command.getSend().getPrecedesTimeEpoch() != 0;
+  }
+
+  private static EarlierClock getClock(LogContext context) {
+    return (EarlierClock) context.clock();
   }
 }

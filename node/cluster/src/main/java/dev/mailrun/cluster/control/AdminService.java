@@ -2,17 +2,20 @@ package dev.mailrun.cluster.control;
 
 import static dev.mailrun.cluster.AdminErrors.createError;
 import static dev.mailrun.cluster.wire.AdminError.Code.ALREADY_INITIALIZED;
+import static dev.mailrun.cluster.wire.AdminError.Code.FAILED_PRECONDITION;
 import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
 
 import dev.mailrun.cluster.ClusterAdmin;
 import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.NodeInfo;
 import java.time.Duration;
 import java.util.List;
@@ -53,7 +56,9 @@ final class AdminService implements ClusterAdmin {
     switch (request.getKindCase()) {
       case INIT ->
           onResponse.accept(createError(ALREADY_INITIALIZED, "This node belongs to a cluster"));
-      case STATUS, SET_INTENT -> forwardToController(request, onResponse);
+      case STATUS, SET_INTENT ->
+          forwardToController(request, response -> onResponse.accept(addTimeStatus(response)));
+      case CORRECT_TIME -> correctTime(onResponse);
       case CHANGE_SETTINGS ->
           new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)
               .start(request.getChangeSettings().getChanges());
@@ -77,6 +82,34 @@ final class AdminService implements ClusterAdmin {
     } else {
       recoveries.onCall(call, onReply);
     }
+  }
+
+  /** Without a majority of wall clocks that agree, the new epoch would have no time. */
+  private void correctTime(Consumer<AdminResponse> onResponse) {
+    if (context.clock().compareToWallClocks() == null) {
+      onResponse.accept(
+          createError(
+              FAILED_PRECONDITION,
+              "A correction needs a majority of all nodes running, with wall clocks within 1 s of each other"));
+      return;
+    }
+    new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)
+        .start(ClusterSettings.newBuilder().setTimeEpoch(context.clock().getEpoch() + 1).build());
+  }
+
+  /** The highest log time spreads to every node, so this one speaks for the cluster. */
+  private AdminResponse addTimeStatus(AdminResponse response) {
+    ClusterClock.WallComparison comparison = context.clock().compareToWallClocks();
+    if (comparison == null || !response.hasStatus()) {
+      return response;
+    }
+    AdminResponse.Builder extended = response.toBuilder();
+    extended
+        .getStatusBuilder()
+        .setTimeAheadMs(comparison.aheadMillis())
+        .setAwaitingTimeCorrection(comparison.awaitsCorrection())
+        .setSettled(response.getStatus().getSettled() && !comparison.awaitsCorrection());
+    return extended.build();
   }
 
   private void forwardToController(AdminRequest request, Consumer<AdminResponse> onResponse) {

@@ -180,10 +180,13 @@ public final class ClusterMember {
       }
 
       @Override
-      public void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis) {
-        if (joined != null) {
-          joined.getClock().onWorkerUptime(instanceId, uptimeNanos, maxAgeMillis);
-        }
+      public void recordLogTime(long epoch, long millis) {
+        Objects.requireNonNull(joined).getClock().recordLogTime(epoch, millis);
+      }
+
+      @Override
+      public @Nullable WallComparison compareToWallClocks() {
+        return joined == null ? null : joined.getClock().compareToWallClocks();
       }
 
       @Override
@@ -197,9 +200,9 @@ public final class ClusterMember {
       }
 
       @Override
-      public void onWitnessedTime(WitnessedTime time) {
+      public void onWorkerTime(long epoch, long earliestMillis) {
         if (joined != null) {
-          joined.getClock().onWitnessedTime(time);
+          joined.getClock().onWorkerTime(epoch, earliestMillis);
         }
       }
     };
@@ -223,6 +226,19 @@ public final class ClusterMember {
    */
   public boolean isReady() {
     return !stopping && joined != null && joined.isReady();
+  }
+
+  /** Returns why the node is not ready, for an operator to read, or null if it is. */
+  public @Nullable String findUnreadyCause() {
+    if (isReady()) {
+      return null;
+    }
+    ClusterClock.WallComparison comparison = getClock().compareToWallClocks();
+    if (comparison != null && comparison.awaitsCorrection()) {
+      return "The time of a log is %d ms ahead of the wall clocks. If they are slow, set them; if they are right, run 'mailrun cluster correct-time'"
+          .formatted(comparison.aheadMillis());
+    }
+    return "The node is waiting for 'mailrun cluster init', catching up, much slower than its peers or shutting down";
   }
 
   /** Returns whether the replicas are still applying their log after a restart. */

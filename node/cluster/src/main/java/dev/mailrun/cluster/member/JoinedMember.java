@@ -79,6 +79,8 @@ final class JoinedMember {
             context.environment().clocks(),
             () -> clockPeers,
             ClockSettings.DEFAULT);
+    adoptTimeEpoch(topology);
+    history.addListener(this::adoptTimeEpoch);
     var controllerHost = new ControllerHost(context.environment(), context.timeouts(), history);
     this.replicas =
         replicaManagerFactory.open(
@@ -155,6 +157,10 @@ final class JoinedMember {
           clock.close();
           onStopped.run();
         });
+  }
+
+  private void adoptTimeEpoch(Topology topology) {
+    clock.recordLogTime(topology.getMap().getSettings().getTimeEpoch(), 0);
   }
 
   /** No member of such a group contacts this node, and only its leader confirms the removal. */

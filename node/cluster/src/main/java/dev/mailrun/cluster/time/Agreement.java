@@ -104,25 +104,21 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
     return range.widen(MachineClocks.getMaxDrift(now - time));
   }
 
+  /** Returns the highest time since the epoch that is possible at {@code now}. */
+  long getUpperBoundNanos(long now) {
+    return now + getRange(now).upper() + possibleLag;
+  }
+
   /**
    * Returns whether this agreement is narrower than {@code other}. Of two disjoint ones the later
-   * is better, since the earlier lags, unless {@code quorum} wall clocks confirm the earlier.
+   * is better, since the earlier lags.
    */
-  boolean isBetterThan(
-      Agreement other, List<PeerSample> samples, int quorum, long maxSkew, long now) {
+  boolean isBetterThan(Agreement other, long now) {
     OffsetRange ownRange = getRange(now);
     OffsetRange otherRange = other.getRange(now);
-    if (ownRange.overlaps(otherRange)) {
-      return ownRange.getWidth() + possibleLag < otherRange.getWidth() + other.possibleLag;
-    }
-    boolean isLater = ownRange.lower() > otherRange.upper();
-    OffsetRange earlierRange = isLater ? otherRange : ownRange;
-    OffsetRange laterRange = (isLater ? ownRange : otherRange).widen(maxSkew);
-    long confirmingCount =
-        listWalls(samples, now).stream()
-            .filter(wall -> wall.overlaps(earlierRange) && !wall.overlaps(laterRange))
-            .count();
-    return isLater == (confirmingCount < quorum);
+    return ownRange.overlaps(otherRange)
+        ? ownRange.getWidth() + possibleLag < otherRange.getWidth() + other.possibleLag
+        : ownRange.lower() > otherRange.upper();
   }
 
   /**

@@ -90,11 +90,8 @@ final class ClockPoller {
   void sendResults(Agreement agreement) {
     onResult();
     repliesByNodeId.forEach(
-        (nodeId, reply) -> {
-          if (reply.message.getVersion() > 0) {
-            messenger.send(nodeId, PeerChannel.CLOCK, createResult(reply, agreement));
-          }
-        });
+        (nodeId, reply) ->
+            messenger.send(nodeId, PeerChannel.CLOCK, createResult(reply, agreement)));
   }
 
   private static ClockMessage createResult(Reply reply, Agreement agreement) {
@@ -102,6 +99,7 @@ final class ClockPoller {
         .setVersion(SteadyClock.MESSAGE_VERSION)
         .setReply(true)
         .setPoll(true)
+        .setTimeEpoch(reply.message.getTimeEpoch())
         .setSession(reply.message.getSenderSession())
         .setRequestTimeNanos(reply.message.getSenderTimeNanos())
         .setAgreement(

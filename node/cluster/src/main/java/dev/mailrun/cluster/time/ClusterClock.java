@@ -14,15 +14,21 @@ public interface ClusterClock {
     return getInterval() != null;
   }
 
-  /**
-   * Identifies the start at which the wall clocks last established cluster time. It is 0 if
-   * unknown, or if nodes of an earlier release did that.
-   */
+  /** Returns the time epoch of the bounds, which each correction by an operator raises. */
   long getEpoch();
 
   /**
-   * Returns bounds on the uptimes of this machine, the sampled peers and the workers, at an instant
-   * between two readings of {@link MachineClocks#monotonicNanos}.
+   * Records that a log has reached {@code millis} in {@code epoch}. The clock adopts a higher
+   * epoch, and has no bounds of that epoch that are more than 1 s below {@code millis}.
+   */
+  void recordLogTime(long epoch, long millis);
+
+  /** Returns null unless a majority of wall clocks is known to agree. */
+  @Nullable WallComparison compareToWallClocks();
+
+  /**
+   * Returns bounds on the uptimes of this machine and the sampled peers, at an instant between two
+   * readings of {@link MachineClocks#monotonicNanos}.
    */
   List<MachineUptime> listUptimes(long notBeforeNanos, long notAfterNanos);
 
@@ -44,32 +50,26 @@ public interface ClusterClock {
   }
 
   /**
-   * Takes a worker's bounds. By themselves they move nothing: they have the interval confirmed
-   * again, or support this node's wall clock.
+   * Takes a lower bound on true time that a worker has carried forward on its monotonic clock. By
+   * itself it moves nothing: it has the interval confirmed again, or supports this node's wall
+   * clock.
    */
-  default void onWitnessedTime(WitnessedTime time) {}
+  default void onWorkerTime(long epoch, long earliestMillis) {}
 
   /**
-   * Takes a reading of a worker's monotonic clock, for each of its frames. An {@code instanceId} of
-   * 0 stands for a frame without a reading.
-   */
-  void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis);
-
-  /**
-   * Lower bounds on true time that a worker has carried forward on its monotonic clock.
+   * Cluster time beside a majority of the wall clocks.
    *
-   * @param earliestMillis the bound that derives from {@code receivedMillis}, of any epoch
-   * @param epochEarliestMillis the bound that derives from the cluster time of {@code epoch}
+   * @param aheadMillis how far cluster time or a log's time is ahead of them, or 0
+   * @param awaitsCorrection whether there is no cluster time because a log's time is ahead
    */
-  record WitnessedTime(
-      long earliestMillis, long receivedMillis, long epoch, long epochEarliestMillis) {}
+  record WallComparison(long aheadMillis, boolean awaitsCorrection) {}
 
   /**
    * Milliseconds since the epoch, rounded outward: earliest ≤ true time ≤ latest +
    * possibleLagMillis.
    *
-   * @param possibleLagMillis normally 0; how far a majority of wall clocks is beyond {@code latest}
-   *     after a suspension of those machines or a wrong step, which no node can tell apart
+   * @param possibleLagMillis normally 0; how far true time is beyond {@code latest} if machines
+   *     were suspended, which no node can tell from a wrong step of their wall clocks
    */
   record Interval(long earliest, long latest, long possibleLagMillis) {}
 }

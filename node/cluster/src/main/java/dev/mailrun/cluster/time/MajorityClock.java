@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  * counts the votes itself if it samples all members, and otherwise gets the {@link Agreement} from
  * a {@link ClockPoller}. Without a majority it holds its last agreement on the monotonic clock, or
  * takes a peer's: a partition with two live replicas must have time whatever else is down.
+ *
+ * <p>Time goes back only with a new {@link TimeEpoch}, in which the wall clocks establish it again.
  * docs/time.md lists the assumptions.
  */
 public final class MajorityClock implements ClusterClock, AutoCloseable {
@@ -41,8 +43,8 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   /** How long a started node waits for silent members, one of which may hold the time. */
   private static final long COLD_START_DELAY_NANOS = 1_000 * NANOS_PER_MILLI;
 
-  /** How long a started node ignores a peer whose time is far ahead of both their wall clocks. */
-  private static final long ADOPTION_DELAY_NANOS = COLD_START_DELAY_NANOS / 2;
+  /** Exceeds the interval between two polls of 1,000 nodes. */
+  private static final long WALL_RANGE_LIFETIME_NANOS = 10_000 * NANOS_PER_MILLI;
 
   /** How long a node waits for a majority's votes before it relies on held time. */
   private static final long VOTE_TIMEOUT_NANOS = 2_000 * NANOS_PER_MILLI;
@@ -60,7 +62,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private final PeerSamples samples;
   private final ClockPoller poller;
   private final PeerUptimes uptimes = new PeerUptimes();
-  private final WorkerUptimes workerUptimes = new WorkerUptimes();
+  private final TimeEpoch epoch;
   private EventLoop.@Nullable ScheduledTask nextRound;
   private long roundDelayNanos = RETRY_DELAY_NANOS;
   private long roundTime;
@@ -78,7 +80,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   /** When the process started or last resumed from a pause. */
   private long resumeTime;
 
-  private boolean hasIgnoredPeer;
+  /** The last result of a vote, also if the epoch excludes it. */
+  private @Nullable Agreement lastVote;
+
   private long voteExpiryTime;
   private @Nullable Integer lastPollerId;
   private long nextWarningTime;
@@ -112,6 +116,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     this.steadyClock = new SteadyClock(clocks, settings);
     this.samples = new PeerSamples(selfNodeId, settings);
     this.poller = new ClockPoller(selfNodeId, messenger);
+    this.epoch = new TimeEpoch(settings);
     this.peerBounds = new PeerUpperBounds(settings);
     this.firstSession = 31 * clocks.wallMillis().getAsLong() + loop.getNanoTime();
     this.session = firstSession;
@@ -172,7 +177,36 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
 
   @Override
   public long getEpoch() {
-    return steadyClock.getEpoch();
+    return epoch.getNumber();
+  }
+
+  @Override
+  public void recordLogTime(long logEpoch, long millis) {
+    boolean isNewEpoch = epoch.recordLogTime(logEpoch, millis);
+    if (nextRound == null) {
+      return;
+    }
+    long now = checkContinuity();
+    if (isNewEpoch) {
+      logger.info("Establishing cluster time from the wall clocks for time epoch {}", logEpoch);
+      forgetTime();
+    } else if (agreement != null && epoch.excludesTime(agreement.getUpperBoundNanos(now))) {
+      forgetTime();
+    }
+  }
+
+  @Override
+  public @Nullable WallComparison compareToWallClocks() {
+    long now = steadyClock.getMonotonicTime();
+    if (lastVote == null
+        || lastVote.wallRange() == null
+        || now - lastVote.time() > WALL_RANGE_LIFETIME_NANOS) {
+      return null;
+    }
+    long clusterNanos = Math.max(now + lastVote.range().lower(), epoch.getLogTimeNanos());
+    return new WallComparison(
+        Math.max(clusterNanos - now - lastVote.wallRange().upper(), 0) / NANOS_PER_MILLI,
+        agreement == null && epoch.excludesTime(lastVote.getUpperBoundNanos(now)));
   }
 
   @Override
@@ -188,39 +222,24 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
           }
         });
     bounds.removeIf(uptime -> uptime.getBootId() == MachineClocks.UNKNOWN_BOOT_ID);
-    bounds.addAll(workerUptimes.listUptimes(notBefore, notAfter));
     return bounds;
   }
 
   @Override
-  public void onWorkerUptime(long instanceId, long uptimeNanos, long maxAgeMillis) {
-    workerUptimes.recordReading(
-        instanceId, uptimeNanos, maxAgeMillis, steadyClock.getMonotonicTime());
-  }
-
-  @Override
-  public void onWitnessedTime(WitnessedTime time) {
-    if (nextRound == null) {
+  public void onWorkerTime(long workerEpoch, long earliestMillis) {
+    if (nextRound == null || workerEpoch != epoch.getNumber()) {
       return;
     }
     long now = checkContinuity();
-    long witnessedOffset = SteadyClock.toNanos(time.earliestMillis()) - now;
+    long witnessedOffset = SteadyClock.toNanos(earliestMillis) - now;
     OffsetRange wallRange = agreement == null ? null : agreement.wallRange();
-    // The time of another epoch may have been ahead, so it confirms no step.
-    boolean isSameEpoch = getEpoch() == 0 || getEpoch() == time.epoch();
-    long epochOffset = SteadyClock.toNanos(time.epochEarliestMillis()) - now;
-    if (isSameEpoch && steadyClock.catchUpIfWitnessed(epochOffset, wallRange)) {
+    if (steadyClock.catchUpIfWitnessed(witnessedOffset, wallRange)) {
       resample();
-    } else if (agreement != null
-        && witnessedOffset > agreement.getRange(now).upper() + agreement.possibleLag()) {
-      // Both clocks may have stopped, unless the bound derives from time that was since corrected.
-      if (SteadyClock.toNanos(time.receivedMillis()) - now <= agreement.getRange(now).upper()) {
-        unconfirmedOffset =
-            now < witnessExpiryTime
-                ? Math.max(unconfirmedOffset, witnessedOffset)
-                : witnessedOffset;
-        witnessExpiryTime = now + settings.getSampleLifetimeNanos();
-      }
+    } else if (agreement != null && now + witnessedOffset > agreement.getUpperBoundNanos(now)) {
+      // Both clocks may have stopped.
+      unconfirmedOffset =
+          now < witnessExpiryTime ? Math.max(unconfirmedOffset, witnessedOffset) : witnessedOffset;
+      witnessExpiryTime = now + settings.getSampleLifetimeNanos();
       // The limit keeps a faulty worker from withholding time.
       if (now >= nextWitnessCheckTime) {
         nextWitnessCheckTime = now + settings.sampleInterval().toNanos();
@@ -254,6 +273,18 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     steadyClock.markInterrupted();
     resample();
     return steadyClock.getMonotonicTime();
+  }
+
+  /** Starts over as after a restart, so that a peer or the wall clocks establish time. */
+  private void forgetTime() {
+    steadyClock.forgetTime();
+    uptimes.clear();
+    peerBounds.clear();
+    witnessExpiryTime = 0;
+    availableUntilTime = 0;
+    lastVote = null;
+    resumeTime = steadyClock.getMonotonicTime();
+    resample();
   }
 
   private void resample() {
@@ -317,7 +348,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   private ClockMessage.Builder createRequest() {
-    ClockMessage.Builder request = steadyClock.createReading().setSession(session);
+    ClockMessage.Builder request = epoch.addTo(steadyClock.createReading()).setSession(session);
     return request.setRequestTimeNanos(request.getSenderTimeNanos());
   }
 
@@ -326,7 +357,15 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     if (nextRound == null) {
       return;
     }
-    long now = checkContinuity();
+    recordLogTime(message.getTimeEpoch(), message.getLogTimeMs());
+    if (message.getTimeEpoch() < epoch.getNumber()) {
+      // The reply tells the sender of the correction that it has missed.
+      if (!message.getReply()) {
+        sendReply(nodeId, message);
+      }
+      return;
+    }
+    long now = steadyClock.getMonotonicTime();
     if (steadyClock.catchUpTo(uptimes.computeEarliestNanos(nodeId, message))
         || hasPeerJumpedAhead(nodeId, message, now)) {
       resample();
@@ -346,7 +385,6 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
         onReply(nodeId, message, PeerSample.fromReply(message, now));
       }
     }
-    steadyClock.mergeEpoch(message);
   }
 
   private boolean hasPeerJumpedAhead(int nodeId, ClockMessage message, long now) {
@@ -367,9 +405,13 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
         lastPollerId = nodeId;
       }
     }
+    sendReply(nodeId, request);
+  }
+
+  private void sendReply(int nodeId, ClockMessage request) {
     ClockMessage.Builder reply =
-        steadyClock
-            .createReading()
+        epoch
+            .addTo(steadyClock.createReading())
             .setReply(true)
             .setSession(request.getSession())
             .setRequestTimeNanos(request.getRequestTimeNanos())
@@ -401,11 +443,8 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     } else if (sample.steadyOffset().getWidth() > settings.maxSkew().toNanos()) {
       // A slow reply agrees with almost any clock, so it must not make a wrong one trusted.
       return;
-    } else if (!steadyClock.hasSynchronized()
-        && steadyClock.isPeerAheadOfBothWallClocks(sample)
-        && reply.getRequestTimeNanos() - resumeTime < ADOPTION_DELAY_NANOS) {
-      // The peer may have missed a correction, and would form a majority with this node.
-      hasIgnoredPeer = true;
+    } else if (sample.hasSynchronized() && epoch.excludesTime(sample.getUpperBoundNanos())) {
+      // A peer of 0.3.0 keeps such a time.
       return;
     } else if (sample.hasSynchronized()) {
       steadyClock.adopt(sample);
@@ -422,12 +461,15 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     Agreement counted = samplesAllMembers() ? countVotes(clocks) : null;
     boolean hasPeer = samples.getAll().stream().anyMatch(PeerSample::hasSynchronized);
     long now = steadyClock.getMonotonicTime();
+    if (samplesAllMembers()) {
+      lastVote = counted;
+    }
     if (counted != null) {
       acceptVote(counted);
     } else if (now >= voteExpiryTime && (hasPeer || offered != null)) {
       holdAgreement(offered, clocks, now);
     }
-    confirmed = counted != null || (agreement != null && (hasPeer || members.get().isOnlyVoter()));
+    confirmed = agreement != null && (counted != null || hasPeer || members.get().isOnlyVoter());
     if (confirmed) {
       availableUntilTime = now + settings.getPauseThresholdNanos();
     }
@@ -444,20 +486,11 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     long now = steadyClock.getMonotonicTime();
     ClockMembers voters = members.get();
     boolean complete = clocks.size() == voters.getCount();
-    // An ignored peer must be able to reply again, also after a pause that is too short to detect.
-    long delayNanos =
-        COLD_START_DELAY_NANOS
-            + (hasIgnoredPeer && !steadyClock.hasSynchronized()
-                ? settings.getPauseThresholdNanos()
-                : 0);
-    boolean mayUseWallClocks = complete || now - resumeTime >= delayNanos;
+    boolean mayUseWallClocks = complete || now - resumeTime >= COLD_START_DELAY_NANOS;
     // Samples of nodes that have just left can outnumber the members.
     int quorum = Math.max(voters.getQuorum(), clocks.size() / 2 + 1);
     Agreement counted =
         Agreement.countVotes(clocks, quorum, settings.maxSkew().toNanos(), mayUseWallClocks, now);
-    if (counted != null && clocks.stream().noneMatch(PeerSample::hasSynchronized)) {
-      steadyClock.beginEpoch(counted);
-    }
     if (counted == null || !Agreement.dependsOnSuspendedClock(clocks)) {
       return counted;
     }
@@ -467,9 +500,24 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   private void acceptVote(Agreement counted) {
-    agreement = counted;
-    voteExpiryTime = counted.time() + VOTE_TIMEOUT_NANOS;
-    steadyClock.onVote(counted);
+    lastVote = counted;
+    if (tryAcceptAgreement(counted)) {
+      voteExpiryTime = counted.time() + VOTE_TIMEOUT_NANOS;
+      steadyClock.onVote(counted);
+    }
+  }
+
+  /**
+   * A steady clock that is below a log's time follows the wall clock again, without a quarantine.
+   */
+  private boolean tryAcceptAgreement(Agreement candidate) {
+    if (epoch.excludesTime(candidate.getUpperBoundNanos(steadyClock.getMonotonicTime()))) {
+      agreement = null;
+      steadyClock.forgetTime();
+      return false;
+    }
+    agreement = candidate;
+    return true;
   }
 
   /**
@@ -479,9 +527,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private void holdAgreement(@Nullable Agreement offered, List<PeerSample> clocks, long now) {
     Agreement held = agreement;
     long maxSkew = settings.maxSkew().toNanos();
-    if (offered != null
-        && (held == null
-            || offered.isBetterThan(held, clocks, members.get().getQuorum(), maxSkew, now))) {
+    if (offered != null && (held == null || offered.isBetterThan(held, now))) {
       held = offered;
     } else if (held == null) {
       // Among clocks with one status the latest wins, because a suspension only loses time.
@@ -492,17 +538,26 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       }
     }
     if (held != null) {
-      agreement = held.narrowToWallClocks(clocks, maxSkew, now).limitPossibleLag(clocks, now);
-      steadyClock.onAgreement(agreement);
+      held = held.narrowToWallClocks(clocks, maxSkew, now).limitPossibleLag(clocks, now);
+      if (tryAcceptAgreement(held)) {
+        steadyClock.onAgreement(held);
+      }
     }
   }
 
   private void warnOfDisagreement(long now) {
-    long errorMillis = getWallClockErrorMillis();
     if (now < nextWarningTime) {
       return;
     }
-    if (Math.abs(errorMillis) > settings.maxSkew().toMillis()) {
+    long errorMillis = getWallClockErrorMillis();
+    WallComparison comparison = compareToWallClocks();
+    if (comparison != null && comparison.aheadMillis() > settings.maxSkew().toMillis()) {
+      logger.warn(
+          "{} is {} ms ahead of a majority of wall clocks. If they are slow, set them; if they are right, run 'mailrun cluster correct-time'",
+          comparison.awaitsCorrection() ? "No cluster time: the time of a log" : "Cluster time",
+          comparison.aheadMillis());
+      nextWarningTime = now + WARNING_INTERVAL_NANOS;
+    } else if (Math.abs(errorMillis) > settings.maxSkew().toMillis()) {
       logger.warn("The wall clock is {} ms ahead of cluster time and is ignored", errorMillis);
       nextWarningTime = now + WARNING_INTERVAL_NANOS;
     } else if (now - Math.max(availableUntilTime, resumeTime) > settings.getSampleLifetimeNanos()) {

@@ -32,13 +32,6 @@ record PeerSample(
         OffsetRange.fromReading(reply.getSteadyTimeNanos(), requestTime, now).widen(margin);
     OffsetRange possibleOffsets = steadyOffset.widen(reply.getUncertaintyNanos());
     long wallError = reply.getWallTimeNanos() - reply.getSteadyTimeNanos();
-    Agreement agreement = null;
-    if (reply.hasAgreement()) {
-      agreement = Agreement.fromMessage(reply.getAgreement(), requestTime, now);
-    } else if (reply.getVersion() == 0
-        && reply.getStatus() == ClockStatus.CLOCK_STATUS_SYNCHRONIZED) {
-      agreement = new Agreement(now, possibleOffsets, Math.max(wallError, 0), null);
-    }
     return new PeerSample(
         now,
         steadyOffset,
@@ -49,7 +42,9 @@ record PeerSample(
         reply.getRestarted(),
         reply.getMayLag(),
         new UptimeReading(reply.getBootId(), reply.getUptimeNanos(), requestTime),
-        agreement);
+        reply.hasAgreement()
+            ? Agreement.fromMessage(reply.getAgreement(), requestTime, now)
+            : null);
   }
 
   OffsetRange getVote(long now) {
@@ -58,6 +53,11 @@ record PeerSample(
 
   OffsetRange getWallOffset(long now) {
     return wallOffset.widen(MachineClocks.getMaxDrift(now - receiveTime));
+  }
+
+  /** Returns the highest time since the epoch that the peer's clocks allow at the reply. */
+  long getUpperBoundNanos() {
+    return receiveTime + Math.max(possibleOffsets.upper(), wallOffset.upper());
   }
 
   boolean hasSynchronized() {

@@ -33,6 +33,10 @@ final class PeerUpperBounds {
     }
   }
 
+  void clear() {
+    boundsByNodeId.clear();
+  }
+
   /** Returns how far the highest bound is beyond {@code range}, or 0. */
   long computeLag(OffsetRange range, long now) {
     long lag = 0;

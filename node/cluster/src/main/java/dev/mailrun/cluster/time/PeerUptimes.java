@@ -32,6 +32,10 @@ final class PeerUptimes {
     return reading != null && reading.bootId() == message.getBootId() ? reading : null;
   }
 
+  void clear() {
+    readingsByNodeId.clear();
+  }
+
   void recordReading(int nodeId, ClockMessage message, ClockMembers members) {
     if (message.getBootId() != MachineClocks.UNKNOWN_BOOT_ID && !message.getRestarted()) {
       long earliestNanos = message.getSteadyTimeNanos() - message.getUncertaintyNanos();

@@ -48,7 +48,6 @@ final class SteadyClock {
   private long agreementTime;
   private long agreementUncertainty;
   private boolean restarted = true;
-  private long epoch;
 
   /**
    * The offsets that no agreement has excluded, or null before the first. Only the wall clock chose
@@ -84,33 +83,14 @@ final class SteadyClock {
     return new UptimeReading(clocks.bootId(), originNanos + time, time);
   }
 
-  long getEpoch() {
-    return epoch;
-  }
-
-  void beginEpoch(Agreement wallAgreement) {
-    epoch = wallAgreement.time() + wallAgreement.range().upper();
-  }
-
-  /**
-   * Nodes that establish time at the same moment converge on one epoch. Nodes whose times differ
-   * keep theirs, because one of them may have missed a correction.
-   */
-  void mergeEpoch(ClockMessage reading) {
-    long now = getMonotonicTime();
-    long tolerance =
-        settings.maxSkew().toNanos() + getUncertainty(now) + reading.getUncertaintyNanos();
-    if (hasSynchronized() && Math.abs(reading.getSteadyTimeNanos() - now - offset) <= tolerance) {
-      epoch = Math.max(epoch, reading.getEpoch());
-    }
-  }
-
-  /** A clock that is set back has left its epoch, and takes that of its peers. */
-  private void stepTo(long newOffset) {
-    if (hasSynchronized() && offset - newOffset > settings.maxSkew().toNanos()) {
-      epoch = 0;
-    }
-    offset = newOffset;
+  /** Returns to the state of a new process, in which this clock equals the wall clock. */
+  void forgetTime() {
+    status = CLOCK_STATUS_UNSYNCHRONIZED;
+    restarted = true;
+    plausibleOffsets = null;
+    wallGain = 0;
+    unexplainedWallGain = 0;
+    followWallClock();
   }
 
   boolean hasSynchronized() {
@@ -214,7 +194,6 @@ final class SteadyClock {
         .setSenderTimeNanos(now)
         .setUptimeNanos(originNanos + now)
         .setBootId(clocks.bootId())
-        .setEpoch(epoch)
         .setRestarted(restarted)
         .setMayLag(mayLag())
         .setStatus(status);
@@ -274,7 +253,7 @@ final class SteadyClock {
   /** Applies an agreement that a majority has just voted for. */
   void onVote(Agreement agreement) {
     if (mayLag() && agreement.range().equals(agreement.wallRange())) {
-      stepTo(agreement.range().clamp(wallOffset.lower()));
+      offset = agreement.range().clamp(wallOffset.lower());
     }
     restarted = false;
     wallGain = 0;
@@ -300,7 +279,7 @@ final class SteadyClock {
             && wallRange != null
             && wallRange.contains(offset);
     if (!othersLag && !range.contains(offset)) {
-      stepTo(chooseOffsetIn(range));
+      offset = chooseOffsetIn(range);
     }
     setUncertainty(range);
     status = CLOCK_STATUS_SYNCHRONIZED;
@@ -334,11 +313,6 @@ final class SteadyClock {
       offset = peerOffset.clamp(wallOffset.lower());
       setUncertainty(peer.possibleOffsets());
     }
-  }
-
-  boolean isPeerAheadOfBothWallClocks(PeerSample peer) {
-    long latestWallOffset = Math.max(wallOffset.upper(), peer.wallOffset().upper());
-    return peer.steadyOffset().lower() > latestWallOffset + settings.maxSkew().toNanos();
   }
 
   /** Starts from the peer's time, unless the peer considers the wall clock's time possible. */

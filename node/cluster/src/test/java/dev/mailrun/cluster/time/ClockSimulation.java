@@ -142,6 +142,7 @@ final class ClockSimulation {
     private long bootTrueNanos;
     private long monotonicOrigin;
     private long bootId;
+    private long storedEpoch;
     private long wallErrorNanos;
     private boolean paused;
     private boolean hadInterval;
@@ -181,6 +182,7 @@ final class ClockSimulation {
                   bootId),
               () -> members,
               ClockSettings.DEFAULT);
+      clock.recordLogTime(storedEpoch, 0);
       clock.start();
       hadInterval = false;
       updateMayLag();
@@ -216,14 +218,17 @@ final class ClockSimulation {
     }
 
     /** Delivers a worker's bound on true time, which is ahead by {@code error}. */
-    void receiveWitnessedTime(Duration error) {
-      receiveWitnessedTime(error, clock.getEpoch());
+    void receiveWorkerTime(Duration error) {
+      receiveWorkerTime(error, clock.getEpoch());
     }
 
-    void receiveWitnessedTime(Duration error, long epoch) {
-      long earliestMillis = getTrueNanos() / NANOS_PER_MILLI - 3 + error.toMillis();
-      clock.onWitnessedTime(
-          new ClusterClock.WitnessedTime(earliestMillis, 0, epoch, earliestMillis));
+    void receiveWorkerTime(Duration error, long epoch) {
+      clock.onWorkerTime(epoch, getTrueNanos() / NANOS_PER_MILLI - 3 + error.toMillis());
+    }
+
+    /** Delivers a map with the next time epoch, which the node stores. */
+    void beginNextEpoch() {
+      clock.recordLogTime(++storedEpoch, 0);
     }
 
     /** Returns the middle of the interval minus true time. */

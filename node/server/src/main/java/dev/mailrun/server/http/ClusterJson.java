@@ -27,6 +27,9 @@ final class ClusterJson {
     json.writeNumberField("reportAgeMs", status.getReportAgeMs());
     json.writeBooleanField("timeoutsHeld", status.getSettings().getTimeoutsHeld());
     json.writeBooleanField("awaitingRestore", status.getSettings().getAwaitingRestore());
+    json.writeNumberField("timeEpoch", status.getSettings().getTimeEpoch());
+    json.writeNumberField("timeAheadMs", status.getTimeAheadMs());
+    json.writeBooleanField("awaitingTimeCorrection", status.getAwaitingTimeCorrection());
     if (SettingsEdits.isInitialized(status.getSettings())) {
       json.writeObjectFieldStart("settings");
       json.writeNumberField("runRetentionMs", status.getSettings().getRunRetentionMs());

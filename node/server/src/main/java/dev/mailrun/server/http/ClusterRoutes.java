@@ -13,6 +13,7 @@ import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.ChangeSettingsRequest;
+import dev.mailrun.cluster.wire.CorrectTimeRequest;
 import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.cluster.wire.RecoverRequest;
 import dev.mailrun.cluster.wire.SetIntentRequest;
@@ -35,6 +36,7 @@ final class ClusterRoutes {
         Route.of(GET, "/v1/cluster", Permission.READ, this::showStatus),
         Route.of(POST, "/v1/cluster/init", Permission.ADMIN, this::initializeCluster),
         Route.of(POST, "/v1/cluster/settings", Permission.ADMIN, this::changeSettings),
+        Route.of(POST, "/v1/cluster/correct-time", Permission.ADMIN, this::correctTime),
         createHoldRoute("hold", true),
         createHoldRoute("release", false),
         createIntentRoute("drain", NodeIntent.NODE_INTENT_DRAIN),
@@ -74,6 +76,12 @@ final class ClusterRoutes {
         .setHistoryRetentionMs(body.getPositiveLong("historyRetentionMs"))
         .setRunQuotaBytes(body.getPositiveLong("runQuotaBytes"));
     execute(exchange, request);
+  }
+
+  private void correctTime(Exchange exchange) {
+    execute(
+        exchange,
+        AdminRequest.newBuilder().setCorrectTime(CorrectTimeRequest.getDefaultInstance()));
   }
 
   private Route createHoldRoute(String action, boolean held) {

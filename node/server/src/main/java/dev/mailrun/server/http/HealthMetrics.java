@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.cluster.member.ClusterMember;
+import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.replication.ReplicaStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -55,6 +56,13 @@ final class HealthMetrics {
 
   private void registerReplicaMeters() {
     addGauge("mailrun.ready", "1 if the node is ready", () -> member.isReady() ? 1 : 0);
+    addGauge(
+        "mailrun.clock.ahead.seconds",
+        "How far cluster time, or a log's time, is ahead of a majority of wall clocks",
+        () -> {
+          ClusterClock.WallComparison comparison = member.getClock().compareToWallClocks();
+          return comparison == null ? 0 : comparison.aheadMillis() / 1e3;
+        });
     addGauge("mailrun.peer.connections", "Connections to peers", member::getPeerConnectionCount);
     addSum("mailrun.replicas", "Replicas on this node", _ -> 1);
     addSum(

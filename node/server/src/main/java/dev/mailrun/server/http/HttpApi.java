@@ -61,7 +61,7 @@ public final class HttpApi {
         RouteTable.createRoutes(
             new ClusterRunService(environment.client(), settings.requestTimeout()),
             member.getAdmin(),
-            member::isReady,
+            member::findUnreadyCause,
             environment.registry(),
             security.webhooks(),
             environment.backupSessions());
@@ -87,7 +87,7 @@ public final class HttpApi {
     List<Route> routes =
         RouteTable.createGatewayRoutes(
             new ClusterRunService(client, settings.requestTimeout()),
-            () -> client.getRoutingTable() != null,
+            () -> client.getRoutingTable() == null ? "The gateway has no cluster map yet" : null,
             registry,
             security.webhooks());
     return new HttpListener(loop, resolveAddress(address), routes, settings, security, registry);

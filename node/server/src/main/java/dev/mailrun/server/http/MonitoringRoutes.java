@@ -8,17 +8,19 @@ import dev.mailrun.engine.command.Permission;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The routes for load balancers and Prometheus. The health routes need no token. */
 final class MonitoringRoutes {
   private static final String PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-  private final BooleanSupplier readiness;
+  private final Supplier<@Nullable String> unreadyCause;
   private final PrometheusMeterRegistry registry;
 
-  MonitoringRoutes(BooleanSupplier readiness, PrometheusMeterRegistry registry) {
-    this.readiness = readiness;
+  /** {@code unreadyCause} supplies null while the process is ready. */
+  MonitoringRoutes(Supplier<@Nullable String> unreadyCause, PrometheusMeterRegistry registry) {
+    this.unreadyCause = unreadyCause;
     this.registry = registry;
   }
 
@@ -30,11 +32,9 @@ final class MonitoringRoutes {
   }
 
   private void showReadiness(Exchange exchange) {
-    if (!readiness.getAsBoolean()) {
-      throw new Problem(
-          HttpResponseStatus.SERVICE_UNAVAILABLE,
-          "not_ready",
-          "The node is waiting for 'mailrun cluster init', catching up, much slower than its peers or shutting down");
+    String cause = unreadyCause.get();
+    if (cause != null) {
+      throw new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, "not_ready", cause);
     }
     sendStatus(exchange, "ready");
   }

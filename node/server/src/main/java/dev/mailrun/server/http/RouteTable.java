@@ -6,9 +6,10 @@ import dev.mailrun.server.security.Webhook;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Every route of a node. A new route is added here and to {@code openapi.yaml}. */
 final class RouteTable {
@@ -17,7 +18,7 @@ final class RouteTable {
   /** Returns the routes that need only a client of the cluster. */
   static List<Route> createGatewayRoutes(
       RunService runs,
-      BooleanSupplier readiness,
+      Supplier<@Nullable String> unreadyCause,
       PrometheusMeterRegistry registry,
       Map<String, Webhook> webhooks) {
     var sendRoutes = new SendRoutes(runs);
@@ -29,7 +30,7 @@ final class RouteTable {
             new RunQueryRoutes(runs).getRoutes(),
             new RunListRoutes(runs).getRoutes(),
             new DeadLetterRoutes(runs).getRoutes(),
-            new MonitoringRoutes(readiness, registry).getRoutes())
+            new MonitoringRoutes(unreadyCause, registry).getRoutes())
         .flatMap(List::stream)
         .toList();
   }
@@ -37,12 +38,12 @@ final class RouteTable {
   static List<Route> createRoutes(
       RunService runs,
       ClusterAdmin admin,
-      BooleanSupplier readiness,
+      Supplier<@Nullable String> unreadyCause,
       PrometheusMeterRegistry registry,
       Map<String, Webhook> webhooks,
       Function<String, BackupSession> backupSessions) {
     return Stream.of(
-            createGatewayRoutes(runs, readiness, registry, webhooks),
+            createGatewayRoutes(runs, unreadyCause, registry, webhooks),
             new ClusterRoutes(admin).getRoutes(),
             new BackupRoutes(backupSessions).getRoutes(),
             new RestoreRoutes(runs).getRoutes(),

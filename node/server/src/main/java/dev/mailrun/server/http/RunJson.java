@@ -85,6 +85,9 @@ final class RunJson {
     }
     json.writeEndArray();
     writeTime(json, "deadline", wait.hasDeadline(), wait.getDeadline());
+    if (wait.getPostponedMs() > 0) {
+      json.writeNumberField("postponedMs", wait.getPostponedMs());
+    }
     json.writeNumberField("openedAt", wait.getOpenedAt());
     json.writeBooleanField("closeOnTimeout", wait.getCloseOnTimeout());
     if (!wait.getRetriedStep().isEmpty()) {

@@ -123,7 +123,7 @@ public final class Leadership {
   /** Returns a lower bound of true time that is not before any recorded outcome. */
   public long getClusterTime() {
     NodeTime time = context.time();
-    return proposer.isRewindDue()
+    return proposer.hasNewEpoch()
         ? time.getEarliest()
         : Math.max(engine.getLogTime(), time.getEarliest());
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.time.MachineClocks;
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
@@ -19,7 +20,6 @@ public final class NodeTime {
   private static final long MAX_ALARM_DELAY_MILLIS = 200;
 
   private static final long UNCONFIRMED_RETRY_MILLIS = 20;
-  private static final long CORRECTION_THRESHOLD_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final TurnScheduler turns;
@@ -29,8 +29,13 @@ public final class NodeTime {
   private long sampleEndNanos;
   private ClusterClock.@Nullable Interval interval;
   private long earliest;
-  private long confirmedNanos;
-  private long correctionMillis;
+  private long epoch;
+
+  /** The highest time of a local log, which the clock gets with the next sample. */
+  private long logEpoch;
+
+  private long logTime;
+  private boolean hasNewLogTime;
   private EventLoop.@Nullable ScheduledTask alarm;
   private long alarmNanos;
 
@@ -42,17 +47,29 @@ public final class NodeTime {
 
   void sample(ClusterClock clock) {
     this.clock = clock;
+    if (hasNewLogTime) {
+      hasNewLogTime = false;
+      clock.recordLogTime(logEpoch, logTime);
+    }
     sampleNanos = readMonotonicNanos();
     interval = clock.getInterval();
     sampleEndNanos = readMonotonicNanos();
     if (interval != null) {
       long upperBound = interval.latest() + interval.possibleLagMillis();
-      long decreaseMillis = earliest + getMillisSince(confirmedNanos) - upperBound;
-      if (earliest != 0 && decreaseMillis > CORRECTION_THRESHOLD_MILLIS) {
-        correctionMillis = decreaseMillis;
-      }
-      earliest = Math.max(Math.min(earliest, upperBound), interval.earliest());
-      confirmedNanos = sampleEndNanos;
+      long previous = epoch == clock.getEpoch() ? Math.min(earliest, upperBound) : 0;
+      earliest = Math.max(previous, interval.earliest());
+      epoch = clock.getEpoch();
+    }
+  }
+
+  /** Keeps cluster time from being established below the log time of {@code engine}. */
+  void recordLogTime(PartitionEngine engine) {
+    if (engine.getTimeEpoch() > logEpoch
+        || (engine.getTimeEpoch() == logEpoch && engine.getLogTime() > logTime)) {
+      logEpoch = engine.getTimeEpoch();
+      logTime = engine.getLogTime();
+      hasNewLogTime = true;
+      turns.requestTurn();
     }
   }
 
@@ -88,13 +105,9 @@ public final class NodeTime {
     return NANOSECONDS.toMillis(elapsedNanos - MachineClocks.getMaxDrift(elapsedNanos));
   }
 
-  /** Returns a lower bound on the last backward step of cluster time in this process, or 0. */
-  long getCorrectionMillis() {
-    return correctionMillis;
-  }
-
+  /** Returns the time epoch of the bounds. */
   long getEpoch() {
-    return Objects.requireNonNull(clock).getEpoch();
+    return epoch;
   }
 
   /** Returns the uptimes at this turn's sample. */

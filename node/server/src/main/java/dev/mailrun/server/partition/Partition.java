@@ -81,6 +81,10 @@ public final class Partition implements StateMachine.Reloadable {
             context.limits().inline(),
             MIGRATION);
     dependencies = new DeliveryDependencies(metadata);
+    // Before version 4, a later entry may set log time back without a new epoch.
+    if (engine.getPolicy().getStateMachineVersion() >= 4) {
+      context.time().recordLogTime(engine);
+    }
   }
 
   public Replica getReplica() {
@@ -214,6 +218,7 @@ public final class Partition implements StateMachine.Reloadable {
 
   @Override
   public void onLeadershipStart(long term) {
+    context.time().recordLogTime(engine);
     leadership =
         new Leadership(
             context,

@@ -125,13 +125,13 @@ final class Proposer {
 
   /** Proposes the queue. Commands that cannot be proposed for a second are refused. */
   void proposeQueued() {
-    while (!queue.isEmpty() && context.time().isConfirmed() && proposeBatch()) {
+    while (!queue.isEmpty() && canStampEntry() && proposeBatch()) {
       queuedSinceNanos = context.loop().getNanoTime();
     }
     if (queue.isEmpty()) {
       proposeNewerPolicy();
       if ((forkVerificationQueued || !queuedBuilds.isEmpty())
-          && !(context.time().isConfirmed() && proposeBatch())) {
+          && !(canStampEntry() && proposeBatch())) {
         context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
       }
       proposeTimeIfLagPossible();
@@ -148,14 +148,14 @@ final class Proposer {
    * adds it to timeouts if a possible lag ends then. Entries without commands keep that time short.
    */
   private void proposeTimeIfLagPossible() {
-    if (!engine.isLagPossible() && !isRewindDue()) {
+    if (!engine.isLagPossible() && !hasNewEpoch()) {
       return;
     }
     NodeTime time = context.time();
     long dueTime = engine.getLogTime() + LAG_ENTRY_INTERVAL_MILLIS;
     if (proposalsByIndex.isEmpty()
-        && time.isConfirmed()
-        && (time.getEarliest() >= dueTime || isRewindDue())) {
+        && canStampEntry()
+        && (time.getEarliest() >= dueTime || hasNewEpoch())) {
       proposeBatch();
     }
     time.requestTurnAfter(LAG_ENTRY_INTERVAL_MILLIS);
@@ -165,7 +165,7 @@ final class Proposer {
   private void proposeNewerPolicy() {
     if (Policies.isOlder(engine.getPolicy(), context.policy().get())
         && proposalsByIndex.isEmpty()
-        && !(context.time().isConfirmed() && proposeBatch())) {
+        && !(canStampEntry() && proposeBatch())) {
       context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
     }
   }
@@ -176,9 +176,31 @@ final class Proposer {
     return Policies.isOlder(policy, engine.getPolicy()) ? engine.getPolicy() : policy;
   }
 
-  boolean isRewindDue() {
+  /** Returns whether time has been corrected since the last applied entry. */
+  boolean hasNewEpoch() {
+    return context.time().getEpoch() > engine.getTimeEpoch();
+  }
+
+  /**
+   * Within an epoch, an entry must not be stamped far below log time: its timeouts could be early,
+   * and before version 4 it would set log time back. The clock drops such a time at its next
+   * sample.
+   */
+  private boolean canStampEntry() {
     NodeTime time = context.time();
-    return time.isConfirmed() && engine.isRewindDue(time.getLatest() + time.getPossibleLagMillis());
+    if (!time.isConfirmed()) {
+      return false;
+    }
+    if (hasNewEpoch()) {
+      // A peer's clock can announce the epoch before the map announces the version.
+      return getNextPolicy().getStateMachineVersion() >= 4;
+    }
+    if (time.getEpoch() < engine.getTimeEpoch()
+        || engine.isLogTimeAheadOf(time.getLatest() + time.getPossibleLagMillis())) {
+      time.recordLogTime(engine);
+      return false;
+    }
+    return true;
   }
 
   private boolean proposeBatch() {
@@ -194,14 +216,12 @@ final class Proposer {
     if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 3) {
       batchTimer.setElapsedTime(builder);
     }
-    if ((builder.hasElapsedMs() || builder.getPossibleLagMs() > 0 || isRewindDue())
+    if ((builder.hasElapsedMs() || builder.getPossibleLagMs() > 0)
         && policy.getStateMachineVersion() >= 3) {
       builder.addAllUptimes(context.time().listUptimes());
     }
-    if (context.time().getEpoch() != engine.getTimeEpoch()
-        && policy.getStateMachineVersion() >= 3) {
-      builder.setTimeEpoch(context.time().getEpoch());
-      builder.setTimeCorrectionMs(context.time().getCorrectionMillis());
+    if (hasNewEpoch()) {
+      builder.setCorrectionEpoch(context.time().getEpoch());
     }
     CommandBatch batch =
         builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();

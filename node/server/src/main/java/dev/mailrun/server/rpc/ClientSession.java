@@ -49,7 +49,6 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private @Nullable Connection connection;
   private @Nullable Connection dialBack;
   private @Nullable WorkerSession worker;
-  private long workerInstanceId;
   private @Nullable RequestRelay relay;
   private ClientHello clientHello = ClientHello.getDefaultInstance();
   private Set<Permission> permissions = Set.of();
@@ -189,25 +188,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private void handleFrame(ClientFrame frame) {
     lastFrameMillis = service.getExpiryClock().readMillis(service.getNanoTime());
     service.onProbeFields(frame);
-    if (worker != null) {
-      service
-          .getClock()
-          .onWorkerUptime(
-              frame.hasSentNanos() ? workerInstanceId : 0,
-              frame.getSentNanos(),
-              frame.hasAcknowledgedNodeMillis()
-                  ? lastFrameMillis - frame.getAcknowledgedNodeMillis()
-                  : Integer.MAX_VALUE);
-    }
     if (worker != null && frame.getEarliestMillis() != 0) {
-      service
-          .getClock()
-          .onWitnessedTime(
-              new ClusterClock.WitnessedTime(
-                  frame.getEarliestMillis(),
-                  frame.getReceivedEarliestMillis(),
-                  frame.getTimeEpoch(),
-                  frame.getEpochEarliestMillis()));
+      service.getClock().onWorkerTime(frame.getTimeEpoch() - 1, frame.getEarliestMillis());
     }
     if (worker == null && clientHello.getNodeHello().isEmpty()) {
       service.getReachability().recordFrame(clientHello.getRelayed(), lastFrameNanos);
@@ -292,7 +274,6 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
         && hello.getWorkflowsList().asByteStringList().stream()
             .allMatch(ClientSession::isWithinNameLimit)) {
       worker = dispatcher.attach(this, hello);
-      workerInstanceId = hello.getInstanceId();
     }
     if (worker == null) {
       reject(
@@ -427,7 +408,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
         lastSentNanos.ifPresent(frame.header::setAcknowledgedNanos);
         ClusterClock.Interval interval = service.getClock().getInterval();
         frame.header.setEarliestMillis(interval == null ? 0 : interval.earliest());
-        frame.header.setTimeEpoch(service.getClock().getEpoch());
+        frame.header.setTimeEpoch(service.getClock().getEpoch() + 1);
       }
       frame.header.setNodeMillis(service.getExpiryClock().readMillis(service.getNanoTime()));
       connection.send(frame.buildFrame());

@@ -461,6 +461,20 @@ paths:
         "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/correct-time:
+    post:
+      operationId: correctClusterTime
+      summary: Set cluster time to that of a majority of the nodes' wall clocks
+      x-right: admin
+      responses:
+        "200":
+          description: Every partition has applied the change.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/nodes/{node}/drain:
     post:
       operationId: drainNode
@@ -893,6 +907,9 @@ components:
       properties:
         names: {type: array, items: {type: string}}
         deadline: {type: [integer, "null"]}
+        postponedMs:
+          type: integer
+          description: Present if cluster time has caught up since the wait opened. It times out this long after its deadline.
         openedAt: {type: integer}
         closeOnTimeout: {type: boolean}
         retriedStep: {type: string, description: The step whose backoff this sleep is}
@@ -1020,6 +1037,7 @@ components:
         outcome: {type: [string, "null"]}
         names: {type: array, items: {type: string}}
         deadline: {type: [integer, "null"]}
+        postponedMs: {type: integer}
         openedAt: {type: integer}
         closeOnTimeout: {type: boolean}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
@@ -1138,6 +1156,15 @@ components:
             properties:
               host: {type: string}
               groupCount: {type: integer}
+        timeEpoch:
+          type: integer
+          description: Rises with each correction of time.
+        timeAheadMs:
+          type: integer
+          description: How far cluster time, or a log's time, is ahead of a majority of wall clocks.
+        awaitingTimeCorrection:
+          type: boolean
+          description: Nothing is accepted until the wall clocks reach the logs' time, or time is corrected.
         settings: {$ref: "#/components/schemas/ClusterSettings"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}

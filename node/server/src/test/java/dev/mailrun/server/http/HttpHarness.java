@@ -60,7 +60,7 @@ final class HttpHarness implements RunService, AutoCloseable {
             (_, _) -> {
               throw new IllegalStateException("This test has no controller");
             },
-            () -> false,
+            () -> "This test has no cluster",
             registry,
             security.webhooks(),
             _ -> {

@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeConnection {
   /** What all connections of one client share. */
   public record Context(
-      EventLoop loop, Network network, FrameBatcher batcher, TimeWitness timeWitness) {
+      EventLoop loop, Network network, FrameBatcher batcher, ClusterTimeTracker timeTracker) {
     public Context(EventLoop loop, Network network, FrameBatcher batcher) {
-      this(loop, network, batcher, new TimeWitness());
+      this(loop, network, batcher, new ClusterTimeTracker());
     }
   }
 
@@ -209,11 +209,8 @@ public final class NodeConnection {
       if (heartbeatsEnabled) {
         long nowNanos = context.loop().getNanoTime();
         frame.setSentNanos(nowNanos);
-        nodeMillis.ifPresent(frame::setAcknowledgedNodeMillis);
-        frame.setEarliestMillis(context.timeWitness().getEarliestMillis(nowNanos));
-        frame.setReceivedEarliestMillis(context.timeWitness().getReceivedEarliestMillis());
-        frame.setTimeEpoch(context.timeWitness().getEpoch());
-        frame.setEpochEarliestMillis(context.timeWitness().getEpochEarliestMillis(nowNanos));
+        frame.setTimeEpoch(context.timeTracker().getEpoch());
+        frame.setEarliestMillis(context.timeTracker().getEarliestMillis(nowNanos));
       }
       connection.send(frame.setDeferrable(context.batcher().isDeferrable()).build());
     }
@@ -285,7 +282,7 @@ public final class NodeConnection {
       lastFrameNanos = context.loop().getNanoTime();
     }
     context
-        .timeWitness()
+        .timeTracker()
         .recordBound(frame.getEarliestMillis(), frame.getTimeEpoch(), lastFrameNanos);
     if (!ready && !frame.hasRejection()) {
       ready = true;

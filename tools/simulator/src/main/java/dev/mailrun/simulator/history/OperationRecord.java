@@ -25,11 +25,11 @@ final class OperationRecord {
 
   @Nullable Outcome outcome;
 
-  /** The latest deadline that was seen, and how much later it is than the first. */
   @Nullable Long deadlineMillis;
 
-  long deadlineShiftMillis;
-  @Nullable Long finalDeadlineMillis;
+  /** The longest postponement of the timeout that was seen. */
+  long postponedMillis;
+
   @Nullable String idempotencyKey;
 
   OperationRecord(Operation operation, int index, int generation, int position) {

@@ -135,6 +135,7 @@ public final class RunHistory {
     }
     if (run.getOpenWait().hasDeadline()) {
       recordDeadline(outcomeCount, run.getOpenWait().getDeadline());
+      recordPostponement(outcomeCount, run.getOpenWait().getPostponedMs());
     }
     return new RunProgress(true, run.getEventCount(), outcomeCount, isClosed(run.getStatus()));
   }
@@ -153,35 +154,28 @@ public final class RunHistory {
     record.reachedNanos = Math.min(record.reachedNanos, scheduler.getNowNanos());
   }
 
-  private void recordDeadline(int index, long deadlineMillis) {
+  /** Records a deadline that a handler or a reader saw. No fault may move it. */
+  public void recordDeadline(int index, long deadlineMillis) {
     OperationRecord record = operations.get(index);
-    long previous = Objects.requireNonNullElse(record.deadlineMillis, deadlineMillis);
-    record.deadlineShiftMillis += Math.max(deadlineMillis - previous, 0);
-    record.deadlineMillis = Math.max(previous, deadlineMillis);
-    // A read may have been answered before an earlier observation.
-    long shiftMillis = Math.max(record.deadlineShiftMillis, previous - deadlineMillis);
-    long maxShiftMillis = record.isRelativeWait() ? getMaxClockLag().toMillis() : 0;
+    long first = Objects.requireNonNullElse(record.deadlineMillis, deadlineMillis);
     check(
-        shiftMillis <= maxShiftMillis,
+        first == deadlineMillis,
         "P4",
         "the deadline of %s moved by %d ms",
         record,
-        shiftMillis);
+        deadlineMillis - first);
+    record.deadlineMillis = first;
   }
 
-  /** Records the deadline of a wait that has its outcome, which no lag can change. */
-  public void recordFinalDeadline(int index, long deadlineMillis) {
+  void recordPostponement(int index, long postponedMillis) {
     OperationRecord record = operations.get(index);
-    recordDeadline(index, deadlineMillis);
     check(
-        Objects.equals(record.deadlineMillis, deadlineMillis)
-            && Objects.requireNonNullElse(record.finalDeadlineMillis, deadlineMillis)
-                == deadlineMillis,
-        "P4",
-        "the deadline of %s moved to %d",
+        postponedMillis <= (record.isRelativeWait() ? getMaxClockLag().toMillis() : 0),
+        "P7",
+        "the timeout of %s was postponed by %d ms",
         record,
-        deadlineMillis);
-    record.finalDeadlineMillis = deadlineMillis;
+        postponedMillis);
+    record.postponedMillis = Math.max(record.postponedMillis, postponedMillis);
   }
 
   Duration getMaxClockLag() {

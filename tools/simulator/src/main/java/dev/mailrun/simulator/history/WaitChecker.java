@@ -90,7 +90,8 @@ final class WaitChecker {
         };
     run.check(matches, "P4", "%s returned %s, but the history has %s", record, outcome, entry);
     if (entry.hasDeadline()) {
-      run.recordFinalDeadline(record.index, entry.getDeadline());
+      run.recordDeadline(record.index, entry.getDeadline());
+      run.recordPostponement(record.index, entry.getPostponedMs());
     }
   }
 
@@ -138,10 +139,11 @@ final class WaitChecker {
     if (event.getAcceptedAt() <= entry.getOpenedAt()) {
       return;
     }
-    long latestNanos = Math.max(toEpochNanos(entry.getDeadline()), timeliness.healthyNanos());
+    long expiryMillis = entry.getDeadline() + entry.getPostponedMs();
+    long latestNanos = Math.max(toEpochNanos(expiryMillis), timeliness.healthyNanos());
     long maxLagNanos = timeliness.maxClockLag().plus(getUnwitnessedLag()).toNanos();
     run.check(
-        event.getAcceptedAt() < entry.getDeadline()
+        event.getAcceptedAt() < expiryMillis
             && mailbox.getInvokedNanos(event) - maxLagNanos < latestNanos,
         "P7",
         "event %d, sent at %s, won %s after its deadline",
@@ -167,7 +169,10 @@ final class WaitChecker {
         "P3",
         "%s closed its names, but an event was accepted and not read",
         record);
-    long deadlineNanos = record.deadlineMillis == null ? 0 : toEpochNanos(record.deadlineMillis);
+    long deadlineNanos =
+        record.deadlineMillis == null
+            ? 0
+            : toEpochNanos(record.deadlineMillis + record.postponedMillis);
     long earliestNanos = Math.max(deadlineNanos, getEndOfTimeout(record, wait.options()));
     run.check(
         record.revealedNanos >= earliestNanos,

@@ -145,6 +145,14 @@ public final class Operator {
     scheduler.trace("timeoutsHeld is", held);
   }
 
+  /** Repeats `cluster correct-time` until every partition has applied it. */
+  public void correctTime() {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getCorrectTimeBuilder();
+    cluster.waitUntil("time is corrected", () -> attemptAdminRequest(request.build()), TIMEOUT);
+    scheduler.trace("time is corrected");
+  }
+
   private boolean attemptAdminRequest(AdminRequest request) {
     SimulatedNode node = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
     if (!node.isInMap()) {

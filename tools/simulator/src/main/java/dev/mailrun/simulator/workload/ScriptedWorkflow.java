@@ -131,7 +131,7 @@ public final class ScriptedWorkflow {
     if (keys.isEmpty()) {
       Instant deadline = Objects.requireNonNull(wait.options().deadline());
       context.sleepUntil(deadline);
-      run.recordFinalDeadline(index, deadline.toEpochMilli());
+      run.recordDeadline(index, deadline.toEpochMilli());
       return new Outcome.Timeout();
     }
     if (wait.maxEvents() > 1) {
@@ -141,7 +141,7 @@ public final class ScriptedWorkflow {
     return switch (context.<byte[]>waitForAny(keys, wait.options())) {
       case Received<byte[]> event -> new Outcome.Events(describe(List.of(event)));
       case TimedOut<byte[]>(Instant deadline) -> {
-        run.recordFinalDeadline(index, deadline.toEpochMilli());
+        run.recordDeadline(index, deadline.toEpochMilli());
         yield new Outcome.Timeout();
       }
     };

@@ -125,8 +125,8 @@ class HistoryCheckerTest {
   void rejectsFinalDeadlineThatMovesWhileClusterTimeLags() {
     maxClockLag = Duration.ofSeconds(3);
     replaceRun(WaitOptions.timeout(Duration.ofSeconds(2)));
-    run.recordFinalDeadline(0, deadline);
-    assertViolation("P4", () -> run.recordFinalDeadline(0, deadline + 1));
+    run.recordDeadline(0, deadline);
+    assertViolation("P4", () -> run.recordDeadline(0, deadline + 1));
   }
 
   @Test

@@ -8,7 +8,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.time.ClockSimulation.Node;
-import dev.mailrun.protocol.MachineUptime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker that kept running shows a node that it was suspended. */
-class WitnessTest {
+class WorkerTimeTest {
   private static final long TIGHT_MILLIS = 12;
 
   @ParameterizedTest
@@ -32,7 +31,7 @@ class WitnessTest {
     rebootedNodes.forEach(Node::start);
     cluster.assertLagCoveredFor(ofSeconds(5));
 
-    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO));
+    cluster.nodes.forEach(node -> node.receiveWorkerTime(ZERO));
 
     cluster.assertLagCoveredFor(ofSeconds(2));
     cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
@@ -47,7 +46,7 @@ class WitnessTest {
     cluster.getNode(2).kill();
     cluster.suspend(cluster.nodes.subList(0, 2), ofSeconds(20));
 
-    cluster.nodes.subList(0, witnessedCount).forEach(node -> node.receiveWitnessedTime(ZERO));
+    cluster.nodes.subList(0, witnessedCount).forEach(node -> node.receiveWorkerTime(ZERO));
 
     cluster.assertLagCoveredFor(ofSeconds(5));
   }
@@ -85,7 +84,7 @@ class WitnessTest {
     var cluster = new ClockSimulation(3, 1).startAll();
     stopBothClocks(cluster.getNode(0), ofMillis(300));
 
-    cluster.getNode(0).receiveWitnessedTime(ZERO);
+    cluster.getNode(0).receiveWorkerTime(ZERO);
 
     cluster.assertSafeFor(ofSeconds(2));
     cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
@@ -124,49 +123,23 @@ class WitnessTest {
     assertThat(cluster.getNode(0).clock.getInterval().possibleLagMillis()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 9, 25})
-  void onlyARestartOfAllNodesChangesTheEpoch(int nodeCount) {
-    var cluster = new ClockSimulation(nodeCount, 1).startAll();
-    long epoch = cluster.getNode(0).clock.getEpoch();
-    for (Node node : cluster.nodes) {
-      node.kill();
-      node.start();
-      cluster.advance(ofSeconds(1));
-    }
-    assertThat(cluster.nodes).allMatch(node -> node.clock.getEpoch() == epoch);
-
-    cluster.nodes.forEach(Node::kill);
-    long nextEpoch = cluster.startAll().getNode(0).clock.getEpoch();
-
-    assertThat(nextEpoch).isNotIn(0L, epoch);
-    assertThat(cluster.nodes).allMatch(node -> node.clock.getEpoch() == nextEpoch);
-  }
-
-  /**
-   * The nodes observe the same whether the clocks were fast before the restart or slow after it.
-   */
-  @ParameterizedTest
-  @ValueSource(longs = {20, 0})
-  void boundOfAnEarlierEpochIsAPossibleLagButConfirmsNoStep(long earlierErrorSeconds) {
-    Duration error = ofSeconds(earlierErrorSeconds);
-    var cluster = new ClockSimulation(3, 1);
-    cluster.nodes.forEach(node -> node.stepWallClock(error));
-    long epoch = cluster.startAll().getNode(0).clock.getEpoch();
+  @Test
+  void workerTimeFromBeforeARestartWithSlowWallClocksIsAPossibleLag() {
+    var cluster = new ClockSimulation(3, 1).startAll();
     cluster.nodes.forEach(Node::kill);
     cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(-20)));
     cluster.advance(ofSeconds(30));
-    cluster.startAll().nodes.forEach(node -> node.receiveWitnessedTime(error, epoch));
+    cluster.startAll().nodes.forEach(node -> node.receiveWorkerTime(ZERO));
     cluster.assertLagCoveredFor(ofSeconds(1));
 
     cluster.nodes.forEach(node -> node.stepWallClock(ofSeconds(20)));
-    cluster.nodes.forEach(node -> node.receiveWitnessedTime(error, epoch));
+    cluster.nodes.forEach(node -> node.receiveWorkerTime(ZERO));
 
-    cluster.assertLagCoveredFor(ofSeconds(5));
+    cluster.assertLagCoveredFor(ofSeconds(2));
+    cluster.assertAccurateFor(ofSeconds(5), TIGHT_MILLIS);
   }
 
   @Test
-  @ExpectedToFail("A bound of an earlier epoch may derive from time that was since corrected")
   void witnessThatMissedARestartEndsTheLag() {
     var cluster = new ClockSimulation(3, 1).startAll();
     long epoch = cluster.getNode(0).clock.getEpoch();
@@ -174,42 +147,10 @@ class WitnessTest {
     cluster.advance(ofSeconds(5));
     cluster.startAll().suspend(cluster.nodes, ofSeconds(20));
 
-    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO, epoch));
+    cluster.nodes.forEach(node -> node.receiveWorkerTime(ZERO, epoch));
 
     cluster.assertLagCoveredFor(ofSeconds(2));
     cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3, false", "3, true", "5, false", "5, true", "9, true"})
-  void nodeThatMissedACorrectionDoesNotRestoreItsTime(int nodeCount, boolean restartsPeer) {
-    for (long seed = 1; seed <= 10; seed++) {
-      ClockSimulation cluster = correctTimeWithoutFirstNode(nodeCount, seed, ZERO);
-      if (restartsPeer) {
-        cluster.getNode(1).startProcess();
-      }
-
-      cluster.assertSafeFor(ofSeconds(10));
-      cluster.assertAccurateFor(ofSeconds(5), 50);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5, 9})
-  void nodeThatMissedACorrectionDoesNotRestoreItsEpoch(int nodeCount) {
-    for (long seed = 1; seed <= 10; seed++) {
-      ClockSimulation cluster = correctTimeWithoutFirstNode(nodeCount, seed, ZERO);
-      long oldEpoch = cluster.getNode(0).clock.getEpoch();
-      long newEpoch = cluster.getNode(2).clock.getEpoch();
-      cluster.getNode(1).startProcess();
-      cluster.advance(ofSeconds(10));
-
-      cluster.nodes.forEach(node -> node.stepWallClock(ofHours(1)));
-      cluster.nodes.forEach(node -> node.receiveWitnessedTime(ofHours(1), oldEpoch));
-
-      cluster.assertSafeFor(ofSeconds(5));
-      assertThat(cluster.nodes).allMatch(node -> node.clock.getEpoch() == newEpoch);
-    }
   }
 
   @ParameterizedTest
@@ -232,52 +173,13 @@ class WitnessTest {
   }
 
   @Test
-  @ExpectedToFail("Its only peer may instead be a node whose clocks both stopped")
-  void nodeWithAFastWallClockThatMissedACorrectionDoesNotRestoreItsTime() {
-    correctTimeWithoutFirstNode(3, 1, ofHours(1)).assertSafeFor(ofSeconds(10));
-  }
-
-  /** Node 0 is isolated during a correction by an hour, and rejoins while node 1 is down. */
-  private static ClockSimulation correctTimeWithoutFirstNode(
-      int nodeCount, long seed, Duration remainingWallError) {
-    var cluster = new ClockSimulation(nodeCount, seed);
-    cluster.nodes.forEach(node -> node.stepWallClock(ofHours(1)));
-    cluster.startAll().nodes.forEach(node -> node.stepWallClock(ofHours(-1)));
-    cluster.getNode(0).stepWallClock(remainingWallError);
-    cluster.advance(ofSeconds(5));
-    cluster.getNode(0).isolated = true;
-    cluster.nodes.subList(1, nodeCount).forEach(Node::kill);
-    cluster.nodes.subList(1, nodeCount).forEach(Node::startProcess);
-    cluster.advance(ofSeconds(10));
-    cluster.getNode(1).kill();
-    cluster.advance(ofSeconds(5));
-    cluster.getNode(0).isolated = false;
-    return cluster;
-  }
-
-  @Test
-  @ExpectedToFail("Each node samples only four peers")
-  void anyTwoOfManyNodesReportTheUptimeOfACommonMachine() {
-    var cluster = new ClockSimulation(25, 1).startAll();
-
-    assertThat(listMachineIds(cluster.getNode(0)))
-        .containsAnyElementsOf(listMachineIds(cluster.getNode(12)));
-  }
-
-  private static List<Integer> listMachineIds(Node node) {
-    return node.clock.listUptimes(node.getNanoTime(), node.getNanoTime()).stream()
-        .map(MachineUptime::getNodeId)
-        .toList();
-  }
-
-  @Test
   void witnessEndsTheLagThatItProves() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.suspend(cluster.nodes, ofMillis(1_500));
     cluster.advance(ofSeconds(70));
     cluster.suspend(cluster.nodes, ofSeconds(20));
 
-    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ofMillis(-1_500)));
+    cluster.nodes.forEach(node -> node.receiveWorkerTime(ofMillis(-1_500)));
 
     cluster.assertLagCoveredFor(ofSeconds(3));
     assertThat(cluster.nodes).allMatch(node -> node.clock.getWallClockErrorMillis() < 1_520);
@@ -289,7 +191,7 @@ class WitnessTest {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.suspend(cluster.nodes, ofMillis(suspensionMillis));
 
-    cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO));
+    cluster.nodes.forEach(node -> node.receiveWorkerTime(ZERO));
 
     cluster.assertLagCoveredFor(ofSeconds(2));
     cluster.assertAccurateFor(ofSeconds(10), TIGHT_MILLIS);
@@ -303,7 +205,7 @@ class WitnessTest {
     cluster.advance(ofSeconds(3));
 
     for (int frameCount = 0; frameCount < 5; frameCount++) {
-      cluster.nodes.forEach(node -> node.receiveWitnessedTime(ZERO));
+      cluster.nodes.forEach(node -> node.receiveWorkerTime(ZERO));
       cluster.assertLagCoveredFor(ofSeconds(1));
     }
   }
@@ -312,7 +214,7 @@ class WitnessTest {
   void witnessOutweighsAPeerWhoseClocksBothStopped() {
     ClockSimulation cluster = suspendBesidePeerWithSlowWallClock();
 
-    cluster.nodes.subList(0, 2).forEach(node -> node.receiveWitnessedTime(ZERO));
+    cluster.nodes.subList(0, 2).forEach(node -> node.receiveWorkerTime(ZERO));
 
     cluster.advance(ofSeconds(3));
     cluster.assertAccurateFor(ofSeconds(10), 30);
@@ -353,7 +255,7 @@ class WitnessTest {
 
   private static void checkWithWitness(List<Node> nodes, Duration error) {
     for (Node node : nodes) {
-      node.receiveWitnessedTime(error);
+      node.receiveWorkerTime(error);
       node.assertSafe();
     }
   }
