@@ -283,6 +283,7 @@
       </activation>
       <modules>
         <module>tools/value-tests</module>
+        <module>tools/spring-boot-tests</module>
       </modules>
       <build>
         <plugins>
