@@ -12,6 +12,15 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "Replicas on {{ $labels.instance }} know no leader"}
+      - alert: MailrunDiskWaiting
+        expr: mailrun_disk_waiting > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Replicas wait for the disk of {{ $labels.instance }}; 'mailrun cluster status' names the remedy, such as 'mailrun confirm-disk'"}
+      - alert: MailrunDiskRolledBack
+        expr: mailrun_disk_late_marks > 0
+        labels: {severity: critical}
+        annotations: {summary: "A client knows a later state of {{ $labels.instance }}; its disk was restored, or the client has used a clone"}
       - alert: MailrunReplicasDegraded
         expr: sum(mailrun_replicas_lagging_followers + mailrun_replicas_suspect) > 0
         for: 15m

@@ -15,15 +15,14 @@ final class Ballot {
     trustByVoter.put(nodeId, trust);
   }
 
-  boolean hasGrant(int nodeId) {
-    return trustByVoter.containsKey(nodeId);
+  boolean hasTrustedGrant(int nodeId) {
+    return trustByVoter.get(nodeId) == Trust.TRUSTED;
   }
 
   boolean isWon(ReplicaState candidate) {
     Membership membership = candidate.getMembership();
     return (trustByVoter.keySet().containsAll(membership.voters())
             && !candidate.hasLostQuorum(voterId -> trustByVoter.get(voterId) == Trust.LOST))
-        || (!candidate.isSuspect()
-            && membership.isQuorum(voterId -> trustByVoter.get(voterId) == Trust.TRUSTED));
+        || (!candidate.isSuspect() && membership.isQuorum(this::hasTrustedGrant));
   }
 }

@@ -148,14 +148,35 @@ final class Elector {
       Ballot ballot = new Ballot();
       preVotes = ballot;
       requestPreVotes(ballot);
-      addPreVote(ballot, state.nodeId, state.getTrust());
+      addPreVote(ballot, state.nodeId, state.getReportedTrust());
     }
   }
 
+  /**
+   * Repeats a campaign in which this replica's own grant had another trust. The last leader goes
+   * first, so that a restarted cluster gets its balanced leaders back.
+   */
+  void onTrustChanged() {
+    if (votes != null) {
+      votes.addGrant(state.nodeId, state.getReportedTrust());
+    }
+    if (preVotes == null) {
+      return;
+    }
+    if (state.getVotedFor() == state.nodeId || state.getMembership().voters().size() == 1) {
+      startPreVote();
+    } else {
+      preVotes = null;
+      restartTimer();
+      elapsedTicks = state.settings.minElectionTicks() - SPLIT_VOTE_RETRY_TICKS;
+    }
+  }
+
+  /** Asks a suspect voter again, because it may have been verified since its grant. */
   private void requestPreVotes(Ballot ballot) {
     VoteRequest request = createRequest(state.getTerm() + 1, true);
     for (int voterId : state.getMembership().voters()) {
-      if (voterId != state.nodeId && !ballot.hasGrant(voterId)) {
+      if (voterId != state.nodeId && !ballot.hasTrustedGrant(voterId)) {
         state.host.send(voterId, request);
       }
     }
@@ -176,7 +197,7 @@ final class Elector {
     state.saveVote(state.getTerm() + 1, state.nodeId);
     supportedCandidateId = state.nodeId;
     votes = new Ballot();
-    votes.addGrant(state.nodeId, state.getTrust());
+    votes.addGrant(state.nodeId, state.getReportedTrust());
     state.sendAfterSync(state.getMembership().voters(), createRequest(state.getTerm(), false));
   }
 
@@ -198,7 +219,7 @@ final class Elector {
     boolean logSufficient = compareLogs(request) >= 0;
     boolean granted = available && logSufficient && request.term() > state.getTerm();
     long term = granted ? request.term() : state.getTerm();
-    state.host.send(candidateId, new VoteReply(term, true, granted, state.getTrust()));
+    state.host.send(candidateId, new VoteReply(term, true, granted, state.getReportedTrust()));
     if (available && !logSufficient && getRole() == Role.FOLLOWER) {
       refusedOutdatedCandidate = true;
       startPreVote();
@@ -214,7 +235,7 @@ final class Elector {
       follow(leaderId);
       supportedCandidateId = candidateId;
       state.sendAfterSync(
-          candidateId, new VoteReply(state.getTerm(), false, true, state.getTrust()));
+          candidateId, new VoteReply(state.getTerm(), false, true, state.getReportedTrust()));
     } else if (votes != null
         && (comparison < 0 || (comparison == 0 && state.nodeId < candidateId))) {
       elapsedTicks = Math.max(elapsedTicks, timeoutTicks - SPLIT_VOTE_RETRY_TICKS);

@@ -253,6 +253,24 @@ public final class RaftNode {
   }
 
   /**
+   * Makes an unverified replica count as lost, while evidence of a loss may still arrive. A quorum
+   * of such replicas elects no leader, and a minority delays nothing.
+   */
+  public void setAwaitingEvidence(boolean awaiting) {
+    if (state.setAwaitingEvidence(awaiting)) {
+      elector.onTrustChanged();
+    }
+  }
+
+  /** Handles evidence that a suspect replica has everything that it acknowledged. */
+  public void markTrusted() {
+    if (isSuspect()) {
+      state.saveHardState(new HardState(getTerm(), state.getVotedFor(), Trust.TRUSTED));
+      elector.onTrustChanged();
+    }
+  }
+
+  /**
    * Replaces the membership without consensus, in a group whose majority is permanently lost. Call
    * it on one survivor only. Committed entries that no new voter holds are lost.
    */

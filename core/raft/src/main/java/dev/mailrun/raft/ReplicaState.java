@@ -26,6 +26,7 @@ final class ReplicaState {
   private Membership membership;
   private HardState hardState;
   private long recoveryId;
+  private boolean awaitingEvidence;
   private long commitIndex;
   private long durableIndex;
   private long writeSequence;
@@ -70,6 +71,22 @@ final class ReplicaState {
 
   Trust getTrust() {
     return hardState.trust();
+  }
+
+  /** Returns the trust that votes and replies state. */
+  Trust getReportedTrust() {
+    return awaitingEvidence && getTrust() == Trust.UNVERIFIED ? Trust.LOST : getTrust();
+  }
+
+  /** Returns whether the reported trust has changed. */
+  boolean setAwaitingEvidence(boolean awaiting) {
+    Trust previous = getReportedTrust();
+    awaitingEvidence = awaiting;
+    if (getReportedTrust() == previous) {
+      return false;
+    }
+    recoveryId = createRecoveryId(getReportedTrust());
+    return true;
   }
 
   boolean isSuspect() {
@@ -131,10 +148,11 @@ final class ReplicaState {
     if (newState.equals(hardState)) {
       return;
     }
-    if (newState.suspect() && newState.trust() != hardState.trust()) {
-      recoveryId = createRecoveryId(newState.trust());
-    }
+    boolean needsRecoveryId = newState.suspect() && newState.trust() != hardState.trust();
     hardState = newState;
+    if (needsRecoveryId) {
+      recoveryId = createRecoveryId(getReportedTrust());
+    }
     hardStateSequence = ++writeSequence;
     host.saveHardState(newState);
   }

@@ -130,6 +130,11 @@ final class TestGroup {
     assertThat(condition.getAsBoolean()).as("the condition holds within 200 ticks").isTrue();
   }
 
+  /** Lets a new leader overwrite the entries that a rollback has lost. */
+  void forgetCommittedEntries() {
+    committedEntries.clear();
+  }
+
   /** Checks election safety, and that no two replicas commit different entries at one index. */
   void checkSafety(TestReplica replica) {
     RaftNode node = replica.node;

@@ -2,6 +2,7 @@ package dev.mailrun.replication;
 
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateFile;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerMessenger;
@@ -19,6 +20,7 @@ public record HostEnvironment(
     TurnScheduler turns,
     PeerMessenger messenger,
     DataDirectory directory,
+    StateFile stateFile,
     StateStore store,
     HostExecutors executors,
     RandomGenerator random,

@@ -1,13 +1,14 @@
 package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.SlotRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,9 +126,18 @@ public interface ReplicaManager {
 
   /**
    * Polls {@code probe} each tick while an only voter on a remounted disk waits to campaign. Its
-   * timeout for unknown peers runs only while the result is true.
+   * timeout for unknown peers runs only while the probe passes.
    */
-  void setPeerProbe(BooleanSupplier probe);
+  void setPeerProbe(Supplier<ProbeResult> probe);
+
+  /** Returns the gravest reason for which a replica without a leader does not count. */
+  DiskState getDiskState();
+
+  /**
+   * Applies the operator's statement that the remounted or copied disk is current. Returns false if
+   * the disk is known to lack data, for which a replica still waits.
+   */
+  boolean confirmDisk();
 
   /**
    * Notes that this node belongs to a fork that has not resumed. If it started without a copy, its

@@ -10,7 +10,12 @@ import java.time.Duration;
  * @param tickInterval the heartbeat interval, and the unit of the timeouts in {@code raft}
  */
 public record ReplicationSettings(
-    Duration tickInterval, RaftSettings raft, Log log, Apply apply, Snapshots snapshots) {
+    Duration tickInterval,
+    RaftSettings raft,
+    Log log,
+    Apply apply,
+    Snapshots snapshots,
+    DiskVerification diskVerification) {
 
   public static final ReplicationSettings DEFAULT =
       new ReplicationSettings(
@@ -18,7 +23,8 @@ public record ReplicationSettings(
           RaftSettings.DEFAULT,
           new Log(WalSettings.DEFAULT, 64 << 20, 256 << 20, 1 << 30, 1152 << 20, 4 << 20),
           new Apply(8 << 20, 1 << 20, Duration.ofMillis(400), 4 << 20),
-          new Snapshots(1 << 20, 48 << 20, 512 << 20));
+          new Snapshots(1 << 20, 48 << 20, 512 << 20),
+          DiskVerification.DEFAULT);
 
   /** Sizes so small that a few kilobytes of commands cause truncation and snapshots, for tests. */
   public static final ReplicationSettings TINY =
@@ -27,7 +33,26 @@ public record ReplicationSettings(
           new RaftSettings(8, 13, 4 << 10, 32 << 10),
           new Log(new WalSettings(16 << 10, 2), 16 << 10, 32 << 10, 256 << 10, 1 << 20, 2 << 10),
           new Apply(64 << 10, 8 << 10, Duration.ofMillis(250), 16 << 10),
-          new Snapshots(4 << 10, 1 << 20, 0));
+          new Snapshots(4 << 10, 1 << 20, 0),
+          DiskVerification.DEFAULT);
+
+  public ReplicationSettings withDiskVerification(DiskVerification newVerification) {
+    return new ReplicationSettings(tickInterval, raft, log, apply, snapshots, newVerification);
+  }
+
+  /**
+   * The verification of a remounted disk.
+   *
+   * @param timeout how long the holders of later marks have to connect
+   * @param acceptsConfirmations whether a state file or another process can verify the disk
+   */
+  public record DiskVerification(Duration timeout, boolean acceptsConfirmations) {
+    public static final DiskVerification DEFAULT =
+        new DiskVerification(Duration.ofSeconds(2), true);
+
+    /** Only a leader, all voters, a witness directory or the operator verify the disk. */
+    public static final DiskVerification NEVER = new DiskVerification(DEFAULT.timeout, false);
+  }
 
   /**
    * The shared write-ahead log.

@@ -167,7 +167,8 @@ class RefillTest {
             tiny.raft(),
             tiny.log(),
             tiny.apply(),
-            new ReplicationSettings.Snapshots(4 << 10, bytesPerSecond, MIN_FREE_BYTES));
+            new ReplicationSettings.Snapshots(4 << 10, bytesPerSecond, MIN_FREE_BYTES),
+            ReplicationSettings.DiskVerification.DEFAULT);
     cluster.nodes.forEach(TestNode::kill);
     cluster.nodes.forEach(TestNode::start);
   }

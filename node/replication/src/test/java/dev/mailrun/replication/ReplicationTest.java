@@ -194,7 +194,7 @@ class ReplicationTest {
 
   @Test
   void idleClusterDoesNotWriteItsLog() {
-    cluster.runFor(2_000);
+    cluster.runFor(3_000);
     long syncCount = follower.host.getStatistics().walSyncCount();
     cluster.runFor(10_000);
     assertThat(follower.host.getStatistics().walSyncCount()).isEqualTo(syncCount);

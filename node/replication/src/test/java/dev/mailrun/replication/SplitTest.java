@@ -63,7 +63,12 @@ class SplitTest {
     var noSpace = new ReplicationSettings.Snapshots(4 << 10, 1 << 20, Long.MAX_VALUE);
     cluster.settings =
         new ReplicationSettings(
-            tiny.tickInterval(), tiny.raft(), tiny.log(), tiny.apply(), noSpace);
+            tiny.tickInterval(),
+            tiny.raft(),
+            tiny.log(),
+            tiny.apply(),
+            noSpace,
+            ReplicationSettings.DiskVerification.DEFAULT);
     createDormantReplicasOfDifferentAges();
     var keyCount = lagging.countKeys();
 

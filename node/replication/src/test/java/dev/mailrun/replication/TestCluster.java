@@ -30,7 +30,7 @@ public final class TestCluster {
 
   final ManualEventLoop loop = new ManualEventLoop();
   final SplittableRandom random;
-  ReplicationSettings settings = ReplicationSettings.TINY;
+  public ReplicationSettings settings = ReplicationSettings.TINY;
   public final List<TestNode> nodes = new ArrayList<>();
   UnaryOperator<ByteString> messageFilter = UnaryOperator.identity();
   public final List<ByteString> acknowledged = new ArrayList<>();

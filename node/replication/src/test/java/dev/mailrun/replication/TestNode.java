@@ -9,10 +9,12 @@ import dev.mailrun.replication.checkpoint.RowCodec;
 import dev.mailrun.replication.host.ReplicaHost;
 import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.transport.TurnScheduler;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -29,6 +31,12 @@ public final class TestNode {
 
   /** Null for a node without a witness directory. */
   public MemoryDisk witnessDisk = new MemoryDisk();
+
+  /** The disk of the state file. */
+  public MemoryDisk stateDisk = new MemoryDisk();
+
+  public boolean isStateOnOtherDevice = true;
+  public String dataDirectoryName = "data";
 
   TestProcess process;
   public ReplicaHost host;
@@ -68,6 +76,8 @@ public final class TestNode {
             turns,
             process,
             DataDirectory.open(disk, witnessDisk),
+            new StateDirectory(stateDisk, isStateOnOtherDevice, dataDirectoryName)
+                .openFile("test", id),
             store,
             executors,
             cluster.random.split(),
@@ -97,13 +107,24 @@ public final class TestNode {
     cluster.listUpNodes().forEach(peer -> peer.process.reportDisconnect(id));
   }
 
+  /** Stops the process. The messages that arrive meanwhile are lost. */
+  public void pause() {
+    process.pause();
+  }
+
+  public void resume() {
+    process.resume();
+  }
+
   public void losePower() {
     stopProcess();
     disk.losePower(cluster.random);
+    stateDisk.losePower(new SplittableRandom(cluster.loop.getNanoTime()));
   }
 
   private void stopProcess() {
     process.kill();
+    stateDisk.killProcess();
     if (witnessDisk != null) {
       witnessDisk.killProcess();
     }
@@ -132,9 +153,14 @@ public final class TestNode {
     return new Backup(disk.copyBlocks(), store.copyFlushed());
   }
 
-  /** Also loses the witness directory, as a new machine does. */
+  /** Also loses the witness directory and the state file, as a new machine does. */
   public void restore(Backup backup) {
     witnessDisk = witnessDisk == null ? null : new MemoryDisk();
+    stateDisk = new MemoryDisk();
+    replaceVolume(backup);
+  }
+
+  public void replaceVolume(Backup backup) {
     disk = backup.disk();
     store = backup.store();
   }

@@ -6,7 +6,9 @@ import com.google.protobuf.MessageLite;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -17,7 +19,9 @@ final class TestProcess implements EventLoop, PeerMessenger {
   private final int nodeId;
   private final Map<Integer, Long> sentCounts = new HashMap<>();
   private Receiver receiver;
+  private final List<Runnable> pausedTasks = new ArrayList<>();
   private boolean alive = true;
+  private boolean paused;
   private long postDelayNanos;
 
   TestProcess(TestCluster cluster, int nodeId) {
@@ -27,6 +31,16 @@ final class TestProcess implements EventLoop, PeerMessenger {
 
   void kill() {
     alive = false;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    pausedTasks.forEach(task -> schedule(0, task));
+    pausedTasks.clear();
   }
 
   /**
@@ -52,7 +66,9 @@ final class TestProcess implements EventLoop, PeerMessenger {
 
   void deliver(int senderId, ByteString message) {
     try {
-      receiver.onMessage(senderId, message);
+      if (!paused) {
+        receiver.onMessage(senderId, message);
+      }
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
@@ -72,7 +88,9 @@ final class TestProcess implements EventLoop, PeerMessenger {
     return cluster.loop.schedule(
         delayNanos,
         () -> {
-          if (alive) {
+          if (paused) {
+            pausedTasks.add(task);
+          } else if (alive) {
             task.run();
           }
         });

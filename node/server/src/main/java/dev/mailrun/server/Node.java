@@ -1,5 +1,6 @@
 package dev.mailrun.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,12 +14,14 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostExecutors;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.StateMachine;
+import dev.mailrun.replication.host.DiskVerifier;
 import dev.mailrun.replication.host.ReplicaHost;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerDiscovery;
@@ -33,6 +36,7 @@ import dev.mailrun.server.partition.Partitions;
 import dev.mailrun.server.partition.ReadBudget;
 import dev.mailrun.server.rpc.AdmissionControl;
 import dev.mailrun.server.rpc.ClientService;
+import dev.mailrun.server.rpc.DiskMarkExchange;
 import dev.mailrun.server.rpc.LoopbackNetwork;
 import dev.mailrun.server.rpc.RequestHandler;
 import dev.mailrun.transport.TurnScheduler;
@@ -102,6 +106,18 @@ public final class Node {
             "mailrun.host.critical.groups",
             "Groups that have no majority without this node's host",
             this::countGroupsThatNeedThisHost);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.disk.waiting",
+            "1 while a replica without a leader does not count because of its disk",
+            () -> member.getDiskState() == DiskState.DISK_STATE_OK ? 0 : 1);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.disk.late.marks",
+            "Clients that knew a later state of this node after it had begun to serve",
+            () -> replicaHost == null ? 0 : replicaHost.getDiskVerifier().getLateMarkCount());
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
@@ -145,6 +161,7 @@ public final class Node {
     checkFreeDiskSpace();
     member.addMapListener(this::adoptMap);
     member.start();
+    clientService.enableDiskMarks(new DiskMarkExchange(member, environment, this::getDiskVerifier));
     clientService.enableProbes(member, environment);
     clientService.setClocks(member.getClock(), environment.clocks().wallMillis());
     openClientPortAfterReplay(onServing);
@@ -255,6 +272,9 @@ public final class Node {
             turns,
             messenger,
             storage.directory(),
+            storage
+                .stateDirectory()
+                .openFile(requireNonNull(member.getMap()).getClusterId(), nodeId),
             storage.store(),
             new HostExecutors(
                 storage.walWriter(),
@@ -276,6 +296,10 @@ public final class Node {
             cpuLoadMeter));
     host.start();
     return host;
+  }
+
+  private @Nullable DiskVerifier getDiskVerifier() {
+    return replicaHost == null ? null : replicaHost.getDiskVerifier();
   }
 
   private ClusterClient createClient(ClientService localService) {

@@ -9,6 +9,7 @@ import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.storage.StoreSettings;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.storage.recordlog.RecordLogStore;
 import dev.mailrun.transport.netty.NettyEventLoop;
@@ -53,6 +54,7 @@ public final class NodeProcess implements AutoCloseable {
   /** The settings that only a real process has. */
   public record Settings(
       Path dataDirectory,
+      Path stateDirectory,
       @Nullable Path witnessDirectory,
       StoreSettings store,
       String httpListenAddress,
@@ -117,6 +119,7 @@ public final class NodeProcess implements AutoCloseable {
         .register(registry);
     return new NodeEnvironment.Storage(
         directory,
+        StateDirectory.open(settings.stateDirectory(), settings.dataDirectory()),
         store,
         createExecutor("mailrun-wal"),
         startBackgroundExecutor(STORE_THREAD),

@@ -15,6 +15,7 @@ import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.rpc.LoopbackNetwork;
 import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.storage.wal.WalSettings;
 import dev.mailrun.transport.Connection;
@@ -185,7 +186,8 @@ public final class WarmUp {
             defaults.raft(),
             LOG_SETTINGS,
             defaults.apply(),
-            defaults.snapshots()),
+            defaults.snapshots(),
+            ReplicationSettings.DiskVerification.DEFAULT),
         new NodeConfig.Resources(0, 0, Duration.ofMillis(1)));
   }
 
@@ -197,6 +199,7 @@ public final class WarmUp {
         new NodeEnvironment.Networks(network, network, Authorizer.OPEN, ""),
         new NodeEnvironment.Storage(
             DataDirectory.open(new MemoryDisk()),
+            StateDirectory.NONE,
             new MemoryStateStore(),
             executor,
             executor,

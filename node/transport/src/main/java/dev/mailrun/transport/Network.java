@@ -7,6 +7,13 @@ import java.util.function.Supplier;
 /** Opens framed connections. It is confined to one {@link EventLoop}. Addresses are host:port. */
 public interface Network {
   /**
+   * Ends a TCP connection attempt after its second SYN. The kernel's further ones are seconds
+   * apart, and would reach a rebooted node after it has stopped waiting for evidence about its
+   * disk.
+   */
+  int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  /**
    * Starts to connect. Frames that are sent before the connection opens are queued. A failure is
    * reported later through {@link ConnectionHandler#onClose}.
    */

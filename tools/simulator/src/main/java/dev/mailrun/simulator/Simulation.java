@@ -140,7 +140,6 @@ final class Simulation {
       waitUntilIdle();
       cluster.getNodes().forEach(SimulatedNode::losePower);
       faults.restartNodes();
-      faults.confirmDisksIfANodeIsDown();
       faults.correctClocksIfTimeCannotResume();
     }
     Map<String, FinalState> finalStates = auditor.readFinalStates();

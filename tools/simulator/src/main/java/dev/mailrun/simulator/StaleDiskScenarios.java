@@ -49,6 +49,9 @@ final class StaleDiskScenarios {
     runFor(simulation, 1_100, 2_500);
     nodes.forEach(SimulatedNode::kill);
     restoredNode.replaceStorage(restoreBackup.apply(restoredNode.getStorage(), backup));
+    if (simulation.random.nextBoolean()) {
+      restoredNode.replaceStateDisk(new MemoryDisk());
+    }
 
     restoredNode.start();
     laggingNodes.forEach(SimulatedNode::start);

@@ -211,9 +211,9 @@ class ForkTest {
         .isThrownBy(() -> Simulation.run(Scenario.FORK_ACROSS_DELIVERIES, 126, null));
   }
 
+  /** Block-level copies whose names lead to each other equal the cluster after a move. */
   @Test
-  @ExpectedToFail("Unforked copies of all nodes, whose names lead to each other, equal the cluster")
-  void unforkedCopiesOfAllNodesAcknowledgeNothing() {
+  void unforkedCopiesOfAllNodesServeBesideTheClusterWithoutChangingIt() {
     startCluster(1);
     List<SimulatedNode> clones =
         IntStream.range(0, nodes.size()).mapToObj(copies::copyNode).toList();
@@ -233,8 +233,12 @@ class ForkTest {
         .getFirst()
         .execute(node -> node.getClient().submit(createStart("run"), timeoutNanos, results::add));
     runUntil(() -> !results.isEmpty());
+    nodes
+        .getFirst()
+        .execute(node -> node.getClient().submit(createStart("run"), timeoutNanos, results::add));
+    runUntil(() -> results.size() == 2);
 
-    assertThat(results.getFirst().getCode()).isNotEqualTo(ResultCode.RESULT_CODE_STARTED);
+    assertThat(results).map(CommandResult::getCode).containsOnly(ResultCode.RESULT_CODE_STARTED);
   }
 
   private void startCluster(long seed) {

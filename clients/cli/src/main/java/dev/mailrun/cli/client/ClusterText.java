@@ -1,6 +1,7 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.protocol.PrintableText;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -30,6 +31,11 @@ final class ClusterText {
         .printRecord(output, status);
     output.println();
     printNodes(status.path("nodes"), output);
+    for (JsonNode node : status.path("nodes")) {
+      if (node.has("diskDetail")) {
+        output.printf("%n%s.%n", PrintableText.escape(node.path("diskDetail").asText()));
+      }
+    }
     if (allPartitions || !unhealthy.isEmpty()) {
       output.println();
       printPartitions(allPartitions ? partitions : unhealthy, output);

@@ -28,7 +28,7 @@ public final class Units {
 
   private Units() {}
 
-  static Duration parseDuration(String text) {
+  public static Duration parseDuration(String text) {
     return Duration.ofMillis(
         parseQuantity(text, MILLISECONDS, "a duration such as 500ms, 30s, 5m, 12h or 30d"));
   }

@@ -30,7 +30,8 @@ public final class DemoCommand implements Callable<Integer> {
             DevCommand.getLauncher(),
             directory,
             LocalResources.findFreePorts(NODE_COUNT * ClusterLayout.PORTS_PER_NODE),
-            new ClusterLayout.Group(NODE_COUNT, List.of(), List.of()),
+            new ClusterLayout.Group(
+                NODE_COUNT, List.of("--state-dir=" + directory.resolve("state")), List.of()),
             new ClusterLayout.Group(WORKER_COUNT, List.of(), List.of()),
             null);
     output.printf(

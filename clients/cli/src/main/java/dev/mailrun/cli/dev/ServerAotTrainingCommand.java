@@ -102,11 +102,13 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
             "-J-XX:AOTCacheOutput=" + directory.resolve("%p.aot"),
             "-J-XX:+UnlockDiagnosticVMOptions",
             "-J-XX:-AOTAdapterCaching");
+    List<String> nodeOptions = new ArrayList<>(javaOptions);
+    nodeOptions.add("--state-dir=" + directory.resolve("state"));
     return new ClusterLayout(
         DevCommand.getLauncher(),
         directory.resolve("cluster"),
         LocalResources.findFreePorts(NODE_COUNT * ClusterLayout.PORTS_PER_NODE),
-        new ClusterLayout.Group(NODE_COUNT, javaOptions, List.of()),
+        new ClusterLayout.Group(NODE_COUNT, nodeOptions, List.of()),
         new ClusterLayout.Group(1, javaOptions, List.of()),
         credentials);
   }

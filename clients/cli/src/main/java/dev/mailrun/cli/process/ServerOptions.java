@@ -7,6 +7,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.replication.ReplicationSettings;
+import dev.mailrun.replication.ReplicationSettings.DiskVerification;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.NodeProcess;
 import dev.mailrun.storage.StoreSettings;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** Every setting of a node, and its translation into the node's configuration. */
 final class ServerOptions {
@@ -29,6 +31,22 @@ final class ServerOptions {
 
   @Option(names = "--data-dir", paramLabel = "DIR", description = "Default: mailrun-data.")
   private Path dataDirectory = Path.of("mailrun-data");
+
+  @Option(
+      names = "--state-dir",
+      paramLabel = "DIR",
+      description =
+          "Holds a small file that reveals a restored --data-dir, and on another disk verifies a"
+              + " rebooted one. Default: $XDG_STATE_HOME/mailrun or ~/.local/state/mailrun.")
+  private @Nullable Path stateDirectory;
+
+  @Option(
+      names = "--disk-verification-timeout",
+      paramLabel = "DURATION",
+      description =
+          "How long a rebooted node waits for evidence that its disk was restored. With 'never',"
+              + " no state file, peer or client verifies the disk.")
+  private String diskVerificationTimeout = Units.formatDuration(DiskVerification.DEFAULT.timeout());
 
   @Option(
       names = "--witness-dir",
@@ -147,20 +165,54 @@ final class ServerOptions {
             .setHistoryRetentionMs(Math.min(historyRetention.toMillis(), runRetention.toMillis()))
             .setRunQuotaBytes(runQuotaBytes)
             .build(),
-        ReplicationSettings.DEFAULT,
+        ReplicationSettings.DEFAULT.withDiskVerification(parseDiskVerification()),
         new NodeConfig.Resources(runCacheBytes, minFreeDiskBytes, maxLinger));
   }
 
-  NodeProcess.Settings createProcessSettings() throws IOException {
-    if (witnessDirectory != null
-        && witnessDirectory
+  private DiskVerification parseDiskVerification() {
+    if (diskVerificationTimeout.equals("never")) {
+      return DiskVerification.NEVER;
+    }
+    try {
+      Duration timeout = Units.parseDuration(diskVerificationTimeout);
+      // Workers and clients need that long to reconnect.
+      if (timeout.toSeconds() >= 1) {
+        return new DiskVerification(timeout, true);
+      }
+      throw new TypeConversionException("'" + diskVerificationTimeout + "' is too short");
+    } catch (TypeConversionException e) {
+      throw new IllegalArgumentException(
+          "--disk-verification-timeout must be 'never' or at least 1s: " + e.getMessage(), e);
+    }
+  }
+
+  /** Follows the XDG Base Directory Specification, which ignores a relative path. */
+  private static Path findDefaultStateDirectory() {
+    Path stateHome = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+    Path home = Path.of(System.getenv().getOrDefault("HOME", ""));
+    if (!home.isAbsolute()) {
+      // It is "?" for a user ID without an entry in /etc/passwd.
+      home = Path.of("/").resolve(System.getProperty("user.home").replace("?", ""));
+    }
+    return (stateHome.isAbsolute() ? stateHome : home.resolve(".local/state")).resolve("mailrun");
+  }
+
+  private void requireOutsideDataDirectory(String option, @Nullable Path directory) {
+    if (directory != null
+        && directory
             .toAbsolutePath()
             .normalize()
             .startsWith(dataDirectory.toAbsolutePath().normalize())) {
-      throw new IllegalArgumentException("--witness-dir must be outside --data-dir");
+      throw new IllegalArgumentException(option + " must be outside --data-dir");
     }
+  }
+
+  NodeProcess.Settings createProcessSettings() throws IOException {
+    requireOutsideDataDirectory("--state-dir", stateDirectory);
+    requireOutsideDataDirectory("--witness-dir", witnessDirectory);
     return new NodeProcess.Settings(
         dataDirectory,
+        stateDirectory == null ? findDefaultStateDirectory() : stateDirectory,
         witnessDirectory,
         new StoreSettings(recordIndexBytes, blockCacheBytes, memtableBytes),
         network.getHttpListenAddress(),

@@ -13,6 +13,7 @@ import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
+import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
@@ -148,7 +149,13 @@ final class AdminService implements ClusterAdmin {
                   MapEdits.deriveState(!replies.containsKey(node.getId()), node.getIntent()));
             }
           }
-          onResponse.accept(StatusBuilder.describeMap(new Topology(map.build())));
+          AdminResponse.Builder response =
+              StatusBuilder.describeMap(new Topology(map.build())).toBuilder();
+          for (NodeStatus.Builder node : response.getStatusBuilder().getNodesBuilderList()) {
+            Reply reply = replies.getOrDefault(node.getInfo().getId(), Reply.getDefaultInstance());
+            node.setDiskStateValue(reply.getInspection().getDiskStateValue());
+          }
+          onResponse.accept(response.build());
         });
   }
 }

@@ -144,6 +144,7 @@ final class Controller {
       }
       NodeReport report = reports.findReport(nodeId);
       node.setConnectionCount(report == null ? 0 : report.getConnectionCount());
+      node.setDiskStateValue(report == null ? 0 : report.getDiskStateValue());
       node.setFitnessValue(report == null ? 0 : report.getFitnessValue());
     }
     boolean settled = settledVersion == history.getVersion() && StatusBuilder.isAtRest(status);

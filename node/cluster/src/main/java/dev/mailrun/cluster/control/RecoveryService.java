@@ -194,6 +194,7 @@ final class RecoveryService {
 
   private ReplicaInspection.Builder inspectGroup(int groupId) {
     return GroupRecovery.inspectReplica(context.replicas().getStatus(groupId)).toBuilder()
+        .setDiskState(context.replicas().getDiskState())
         .setReplaying(context.replicas().isReplaying())
         .setLastTerm(context.replicas().getLastTerm(groupId))
         .setAncestorTerm(context.replicas().getAncestorTerm(groupId))

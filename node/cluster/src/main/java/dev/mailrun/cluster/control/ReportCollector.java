@@ -32,6 +32,7 @@ final class ReportCollector {
             .setConnectionCount(context.messenger().getConnectionCount())
             .addAllBannedNodeIds(context.getPeers().listUnpublishedBans())
             .setFreeDiskBytes(freeDiskBytes)
+            .setDiskState(context.replicas().getDiskState())
             .setFitness(context.replicas().getFitness());
     NodeInfo listed = context.getTopology().findNode(context.getNodeId());
     if (listed != null

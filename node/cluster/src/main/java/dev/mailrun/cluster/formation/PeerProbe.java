@@ -4,7 +4,9 @@ import dev.mailrun.cluster.peer.SeedClient;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.ProbeResult;
 import dev.mailrun.transport.EventLoop;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,7 @@ public final class PeerProbe {
   private final List<String> seedAddresses;
   private final Set<String> requestedAddresses = new HashSet<>();
   private final Set<String> passedAddresses = new HashSet<>();
+  private final Set<String> newerAddresses = new HashSet<>();
   private final Set<String> loggedReasons = new HashSet<>();
 
   public PeerProbe(
@@ -38,8 +41,8 @@ public final class PeerProbe {
     this.seedAddresses = seedAddresses;
   }
 
-  /** Returns whether every address has answered, and none as a member newer than the map. */
-  public boolean pollPeers() {
+  /** Fails while some address has last answered as a member that is newer than the map. */
+  public ProbeResult pollPeers() {
     Set<String> addresses = listAddresses();
     for (String address : addresses) {
       if (requestedAddresses.add(address)) {
@@ -49,7 +52,10 @@ public final class PeerProbe {
             response -> handleResponse(address, response));
       }
     }
-    return passedAddresses.containsAll(addresses);
+    if (!Collections.disjoint(newerAddresses, addresses)) {
+      return ProbeResult.FAILED;
+    }
+    return passedAddresses.containsAll(addresses) ? ProbeResult.PASSED : ProbeResult.INCOMPLETE;
   }
 
   private Set<String> listAddresses() {
@@ -70,12 +76,15 @@ public final class PeerProbe {
       scheduleRetry(address, "does not answer. Start it, or run 'mailrun confirm-disk' here");
     } else if (response.getClusterId().equals(store.getMap().getClusterId())
         && response.getNodeId() > store.getMap().getLastNodeId()) {
+      newerAddresses.add(address);
       scheduleRetry(address, "joined the cluster after this disk was written");
     } else if (response.getClusterId().equals(store.getMap().getClusterId())
         && response.getMapVersion() > store.getMap().getVersion()) {
       // No group contacts a drained node, so only the map shows that its replicas have moved.
+      newerAddresses.add(address);
       scheduleRetry(address, "has a newer map");
     } else {
+      newerAddresses.remove(address);
       passedAddresses.add(address);
     }
   }

@@ -28,6 +28,7 @@ import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.ReplicaStatus;
@@ -228,6 +229,10 @@ public final class ClusterMember {
     return !stopping && joined != null && joined.isReady();
   }
 
+  public DiskState getDiskState() {
+    return joined == null ? DiskState.DISK_STATE_OK : joined.getDiskState();
+  }
+
   /** Returns why the node is not ready, for an operator to read, or null if it is. */
   public @Nullable String findUnreadyCause() {
     if (isReady()) {
@@ -237,6 +242,9 @@ public final class ClusterMember {
     if (comparison != null && comparison.awaitsCorrection()) {
       return "The time of a log is %d ms ahead of the wall clocks. If they are slow, set them; if they are right, run 'mailrun cluster correct-time'"
           .formatted(comparison.aheadMillis());
+    }
+    if (getDiskState() != DiskState.DISK_STATE_OK) {
+      return DiskMonitor.describeWait(getDiskState(), settings.name());
     }
     return "The node is waiting for 'mailrun cluster init', catching up, much slower than its peers or shutting down";
   }

@@ -20,9 +20,11 @@ import dev.mailrun.cluster.time.ClockSettings;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.time.MajorityClock;
 import dev.mailrun.cluster.wire.Applicant;
+import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.replication.ProbeResult;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.StateMachine;
@@ -56,6 +58,7 @@ final class JoinedMember {
   private final MajorityClock clock;
   private final ReplicaManager replicas;
   private final ControlPlane controlPlane;
+  private final DiskMonitor diskMonitor;
   private ClockMembers clockPeers;
   private boolean caughtUp;
 
@@ -90,6 +93,7 @@ final class JoinedMember {
                 replica.getGroupId() == Topology.CONTROLLER_GROUP_ID
                     ? controllerHost.create(replica, metadata)
                     : partitionFactory.create(replica, metadata));
+    this.diskMonitor = new DiskMonitor(context.environment(), replicas, context.self().getName());
     this.controlPlane =
         new ControlPlane(
             new ControlContext(
@@ -108,7 +112,9 @@ final class JoinedMember {
 
   void start(PeerProbe peerProbe) {
     LOG.info("Running as node {} of cluster {}", nodeId, context.store().getMap().getClusterId());
-    replicas.setPeerProbe(() -> peerProbe.pollPeers() && !hasUnlistedOnlyVoter());
+    replicas.setPeerProbe(
+        () -> hasUnlistedOnlyVoter() ? ProbeResult.FAILED : peerProbe.pollPeers());
+    diskMonitor.schedulePoll();
     clock.start();
     controlPlane.start();
     if (context.store().isBootstrapPending()) {
@@ -134,6 +140,10 @@ final class JoinedMember {
     controlPlane.requestJoin(applicant);
   }
 
+  DiskState getDiskState() {
+    return replicas.getDiskState();
+  }
+
   boolean isReplaying() {
     return replicas.isReplaying();
   }
@@ -151,6 +161,7 @@ final class JoinedMember {
   }
 
   void shutDown(Runnable onStopped) {
+    diskMonitor.stop();
     controlPlane.stop();
     replicas.shutDown(
         () -> {

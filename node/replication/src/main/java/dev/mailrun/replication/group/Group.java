@@ -228,6 +228,7 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
             this,
             this,
             context.environment.random());
+    updateAwaitingEvidence();
     updateElectability();
     Runnable action = onRaftStarted;
     onRaftStarted = null;
@@ -268,7 +269,6 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
     return applier != null
         && !context.shuttingDown
         && !context.replaying
-        && !(context.awaitingUnknownPeers && mayHaveUnknownVoters())
         && (!durable.isSuspect() || context.isSuspectCandidate.test(id));
   }
 
@@ -278,6 +278,21 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
    */
   public boolean mayHaveUnknownVoters() {
     return durable.isRemounted() && isOnlyVoter();
+  }
+
+  public void updateAwaitingEvidence() {
+    if (raft != null) {
+      raft.setAwaitingEvidence(context.awaitingEvidence && durable.isRemounted());
+    }
+  }
+
+  /** Trusts a member that is suspect only because its directory was remounted or copied. */
+  public void confirmIntact() {
+    if (raft != null && durable.isConfirmable()) {
+      raft.markTrusted();
+    }
+    durable.confirmIntact();
+    updateElectability();
   }
 
   /**
@@ -301,7 +316,9 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
   }
 
   private boolean isOnlyVoter() {
-    return raft != null && raft.getMembership().voters().equals(List.of(context.nodeId));
+    Membership membership =
+        raft != null ? raft.getMembership() : applier != null ? applier.getMembership() : null;
+    return membership != null && membership.voters().equals(List.of(context.nodeId));
   }
 
   private RestoredState createRestoredState() {

@@ -32,8 +32,8 @@ public final class HostContext {
   /** Whether the {@code StartupReplay} is in progress. */
   public boolean replaying;
 
-  /** Whether peers that the disk does not know may still be reconnecting after the start. */
-  public boolean awaitingUnknownPeers = true;
+  /** Whether evidence may still show that the remounted disk was rolled back. */
+  public boolean awaitingEvidence;
 
   /** Whether the suspect member of a group ID may campaign. */
   public IntPredicate isSuspectCandidate = _ -> true;

@@ -1,21 +1,29 @@
 package dev.mailrun.replication.group;
 
 import dev.mailrun.replication.log.RecordBatch;
+import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.storage.directory.LogEnd;
+import dev.mailrun.storage.directory.StateFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit: one write and one sync carry the records of all groups. The next batch accumulates
  * in the groups' logs while one is in flight.
  */
 public final class LogWriter {
+  private static final long STATE_FILE_SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final HostContext context;
   private final GroupTable groups;
   private final OperationTimer syncTimer;
   private final List<Runnable> afterNextBatch = new ArrayList<>();
   private long endPosition;
-
+  private long stateFilePosition;
+  private long stateFileDueNanos;
+  private boolean syncingStateFile;
   private long syncCount;
 
   public LogWriter(HostContext context, GroupTable groups) {
@@ -23,6 +31,7 @@ public final class LogWriter {
     this.groups = groups;
     this.syncTimer = new OperationTimer(context.environment.loop());
     this.endPosition = context.wal.getEndPosition();
+    this.stateFileDueNanos = context.getNanoTime();
   }
 
   public long getSyncCount() {
@@ -44,6 +53,22 @@ public final class LogWriter {
     runOnWriter(context.wal::trimSpareSegments, () -> {});
   }
 
+  /** Syncs the state file in the background, at most once a second. No commit waits for that. */
+  public void syncStateFileIfDue() {
+    long position = context.peers.ledger.getOwnMark().getPosition();
+    if (!syncingStateFile
+        && position != stateFilePosition
+        && context.getNanoTime() - stateFileDueNanos >= 0) {
+      syncingStateFile = true;
+      stateFilePosition = position;
+      stateFileDueNanos = context.getNanoTime() + STATE_FILE_SYNC_INTERVAL_NANOS;
+      context.tasks.run(
+          context.environment.executors().walBackground(),
+          context.environment.stateFile()::sync,
+          () -> syncingStateFile = false);
+    }
+  }
+
   /** Starts a batch, unless one is in flight or nothing has changed. */
   public void writeBatch() {
     if (syncTimer.isRunning()) {
@@ -51,7 +76,7 @@ public final class LogWriter {
     }
     RecordBatch batch = new RecordBatch(endPosition);
     List<Runnable> completions = new ArrayList<>();
-    addGroupRecords(batch, completions);
+    StateFile.Mark mark = addGroupRecords(batch, completions);
     if (context.peers.ledger.isDirty()) {
       context.peers.ledger.writeTo(batch);
       completions.addFirst(context.peers::onLedgerSynced);
@@ -68,6 +93,9 @@ public final class LogWriter {
         () -> {
           batch.appendTo(context.wal);
           context.environment.directory().recordLogEnd(logEnd);
+          if (mark != null) {
+            context.environment.stateFile().write(mark);
+          }
         },
         () -> {
           syncCount++;
@@ -77,17 +105,21 @@ public final class LogWriter {
         });
   }
 
-  private void addGroupRecords(RecordBatch batch, List<Runnable> completions) {
+  /** Returns the node's mark once {@code batch} is durable, or null if that does not change. */
+  private StateFile.@Nullable Mark addGroupRecords(RecordBatch batch, List<Runnable> completions) {
     for (Group group : groups.values()) {
       if (group.durable.isDirty()) {
         completions.add(group.writeTo(batch));
       }
     }
     // The ledger's own records do not count, or idle nodes would record each other forever.
-    if (!batch.isEmpty()) {
-      long position = batch.getEndPosition();
-      completions.add(() -> context.peers.ledger.onSynced(position));
+    if (batch.isEmpty()) {
+      return null;
     }
+    long position = batch.getEndPosition();
+    completions.add(() -> context.peers.ledger.onSynced(position));
+    SyncMark current = context.peers.ledger.getOwnMark();
+    return new StateFile.Mark(current.getIncarnationId(), current.getGeneration(), position);
   }
 
   private void runOnWriter(Runnable work, Runnable onDone) {

@@ -38,6 +38,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
   private final HostContext context;
   private final GroupTable groups;
   private final GroupLifecycle lifecycle;
+  private final DiskVerifier diskVerifier;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
 
@@ -51,11 +52,13 @@ final class MessageRouter implements PeerMessenger.Receiver {
       HostContext context,
       GroupTable groups,
       GroupLifecycle lifecycle,
+      DiskVerifier diskVerifier,
       SnapshotSender snapshotSender,
       SnapshotReceiver snapshotReceiver) {
     this.context = context;
     this.groups = groups;
     this.lifecycle = lifecycle;
+    this.diskVerifier = diskVerifier;
     this.snapshotSender = snapshotSender;
     this.snapshotReceiver = snapshotReceiver;
   }
@@ -68,7 +71,11 @@ final class MessageRouter implements PeerMessenger.Receiver {
     CodedInputStream input = data.newCodedInput();
     input.enableAliasing(true);
     PeerBatch batch = PeerBatch.parser().parseFrom(input);
-    if (context.peers.admit(nodeId, batch, mark -> onDataLost(nodeId, mark.getGeneration()))) {
+    boolean admitted =
+        context.peers.admit(
+            nodeId, batch, mark -> diskVerifier.onLaterMark(mark, "node " + nodeId));
+    diskVerifier.updateAwaitingEvidence();
+    if (admitted) {
       for (GroupMessage message : batch.getMessagesList()) {
         route(nodeId, message);
       }
@@ -115,14 +122,6 @@ final class MessageRouter implements PeerMessenger.Receiver {
     deferredRequests.clear();
   }
 
-  private void onDataLost(int witnessId, long lostGeneration) {
-    context.peers.holdUntilSynced();
-    if (context.peers.ledger.recordLoss(lostGeneration)) {
-      LOG.warn("Node {} lost data that node {} knows it had synced", context.nodeId, witnessId);
-      groups.values().forEach(Group::markLost);
-    }
-  }
-
   private void route(int senderId, GroupMessage message) {
     Group group = groups.get(message.getGroupId());
     if (message.hasSnapshotChunk()) {
@@ -160,7 +159,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
         senderId);
     if (group.durable.getTrust() != Trust.LOST) {
       group.markLost();
-      onDataLost(senderId, 0);
+      diskVerifier.onDataLost(0, "node " + senderId);
     }
     lifecycle.resetMember(group);
   }
@@ -252,7 +251,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
       requireNonNull(group.getRaft()).receive(senderId, message);
       if (!isLossKnown && group.durable.getTrust() == Trust.LOST) {
         // The leader holds an acknowledgement of entries that the log lacks.
-        onDataLost(senderId, 0);
+        diskVerifier.onDataLost(0, "node " + senderId);
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.mailrun.replication.host;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Entry;
@@ -13,6 +14,7 @@ import dev.mailrun.replication.FitnessInputs;
 import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostStatistics;
 import dev.mailrun.replication.MissedChildren;
+import dev.mailrun.replication.ProbeResult;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.ReplicationSettings;
@@ -37,8 +39,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +51,6 @@ public final class ReplicaHost implements ReplicaManager {
 
   private static final int SIZE_REFRESH_TICKS = 30;
 
-  /** Covers a peer's unanswered connection attempt (2 s), its backoff (0.4 s) and a handshake. */
-  private static final int UNKNOWN_PEER_TIMEOUT_TICKS = 30;
-
   private final HostContext context;
   private final GroupTable groups = new GroupTable();
   private final LogWriter writer;
@@ -60,6 +59,7 @@ public final class ReplicaHost implements ReplicaManager {
   private final GroupLifecycle lifecycle;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
+  private final DiskVerifier diskVerifier;
   private final MessageRouter router;
   private final ApplyScheduler applyScheduler;
   private final FastForwarder fastForwarder;
@@ -67,8 +67,6 @@ public final class ReplicaHost implements ReplicaManager {
   private final List<HostRecovery.RecoveredGroup> recoveredGroups;
   private final List<Runnable> changeListeners = new ArrayList<>();
   private @Nullable GracefulShutdown shutdown;
-  private BooleanSupplier peerProbe = () -> true;
-  private int unknownPeerTickCount;
   private long tickCount;
   private boolean refreshingSizes;
 
@@ -81,7 +79,10 @@ public final class ReplicaHost implements ReplicaManager {
     lifecycle = new GroupLifecycle(context, groups, truncator, this::onGroupStarted);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, groups, lifecycle);
-    router = new MessageRouter(context, groups, lifecycle, snapshotSender, snapshotReceiver);
+    diskVerifier = new DiskVerifier(context, groups);
+    router =
+        new MessageRouter(
+            context, groups, lifecycle, diskVerifier, snapshotSender, snapshotReceiver);
     applyScheduler = new ApplyScheduler(context, groups, lifecycle);
     fastForwarder = new FastForwarder(context, groups, lifecycle);
     replay = new StartupReplay(context, groups);
@@ -193,13 +194,14 @@ public final class ReplicaHost implements ReplicaManager {
     long tickNanos = context.settings.tickInterval().toNanos();
     context.environment.loop().schedule(tickNanos, this::tick);
 
-    advanceUnknownPeerTimeout();
+    diskVerifier.tick();
+    writer.syncStateFileIfDue();
     for (Group group : groups.values()) {
       group.tick();
       publishMark(group);
     }
     fitness.tick(isCatchingUp());
-    context.peers.tick();
+    context.peers.tick(context.getNanoTime());
     context.peers.ledger.tick();
     router.tick();
     snapshotSender.tick();
@@ -208,15 +210,6 @@ public final class ReplicaHost implements ReplicaManager {
       refreshSizes();
     }
     context.requestTurn();
-  }
-
-  private void advanceUnknownPeerTimeout() {
-    if (context.awaitingUnknownPeers
-        && groups.values().stream().anyMatch(Group::mayHaveUnknownVoters)
-        && peerProbe.getAsBoolean()) {
-      context.awaitingUnknownPeers = ++unknownPeerTickCount < UNKNOWN_PEER_TIMEOUT_TICKS;
-      groups.values().forEach(Group::updateElectability);
-    }
   }
 
   /** Followers exchange no Raft messages, but each must be able to reveal the other's rollback. */
@@ -456,8 +449,22 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
-  public void setPeerProbe(BooleanSupplier probe) {
-    peerProbe = probe;
+  public void setPeerProbe(Supplier<ProbeResult> probe) {
+    diskVerifier.setPeerProbe(probe);
+  }
+
+  @Override
+  public DiskState getDiskState() {
+    return diskVerifier.getDiskState();
+  }
+
+  @Override
+  public boolean confirmDisk() {
+    return diskVerifier.confirmDisk();
+  }
+
+  public DiskVerifier getDiskVerifier() {
+    return diskVerifier;
   }
 
   @Override

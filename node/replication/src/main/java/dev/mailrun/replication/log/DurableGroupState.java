@@ -56,6 +56,11 @@ public final class DurableGroupState {
     return confirmable && getTrust() == Trust.UNVERIFIED;
   }
 
+  /** Returns whether the replica is suspect, and {@link #confirmIntact} would end that. */
+  public boolean isConfirmable() {
+    return confirmable && isSuspect();
+  }
+
   public void setHardState(HardState newState) {
     confirmable &= newState.trust() == getTrust() || !newState.suspect();
     if (newState.trust() == Trust.LOST) {

@@ -17,6 +17,8 @@ import dev.mailrun.replication.proto.LogEntry;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.replication.proto.Split;
 import dev.mailrun.replication.proto.StoredSlots;
+import dev.mailrun.replication.proto.SyncMark;
+import dev.mailrun.storage.directory.StateFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,18 @@ public final class Records {
 
   public static SlotRange decodeSlots(StoredSlots slots) {
     return new SlotRange(slots.getFirstSlot(), slots.getEndSlot());
+  }
+
+  public static StateFile.Mark encodeMark(SyncMark mark) {
+    return new StateFile.Mark(mark.getIncarnationId(), mark.getGeneration(), mark.getPosition());
+  }
+
+  public static SyncMark decodeMark(StateFile.Mark mark) {
+    return SyncMark.newBuilder()
+        .setIncarnationId(mark.incarnationId())
+        .setGeneration(mark.generation())
+        .setPosition(mark.position())
+        .build();
   }
 
   /** Earlier releases have only {@code suspect}, which then stands for the worse case. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ public final class PeerLinks {
 
   private static final int REPUBLISH_TICKS = 10;
 
+  /** A peer that is up sends its mark at least this often. */
+  private static final int MAX_SILENT_TICKS = 2 * REPUBLISH_TICKS;
+
+  /** A longer interval between two ticks is a pause, in which a peer could have run unnoticed. */
+  private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final class Link {
     final List<GroupMessage> messages = new ArrayList<>();
     @Nullable SyncMark verifiedMark;
@@ -37,6 +44,7 @@ public final class PeerLinks {
     boolean handshakePending;
     boolean heardFrom;
     boolean diskNearlyFull;
+    long admittedTick = Long.MIN_VALUE;
     long sentPosition = -1;
   }
 
@@ -46,11 +54,20 @@ public final class PeerLinks {
   /** Whether this node's disk is nearly full, which every batch tells its receiver. */
   public boolean diskNearlyFull;
 
+  /** The value of {@code PeerBatch.rollback_suspected}. */
+  public boolean rollbackSuspected;
+
   private final PeerMessenger messenger;
   private final Map<Integer, Link> links = new TreeMap<>();
   private final List<Integer> dueNodeIds = new ArrayList<>();
+
+  /** When each peer last sent {@code rollback_suspected}, unless it has sent otherwise since. */
+  private final Map<Integer, Long> suspicionTicksByNodeId = new TreeMap<>();
+
   private boolean lossUnsynced;
   private long tickCount;
+  private long lastTickNanos;
+  private long pauseEndTick = -1;
   private long witnessDeadlineTick = Long.MAX_VALUE;
   private int nearlyFullPeerCount;
 
@@ -74,8 +91,14 @@ public final class PeerLinks {
   }
 
   /** Repeats incomplete handshakes, and periodically the marks, which may have been lost. */
-  public void tick() {
+  public void tick(long nowNanos) {
+    if (tickCount > 0 && nowNanos - lastTickNanos > MAX_TICK_INTERVAL_NANOS) {
+      // The batches that waited during the pause are read until the next tick.
+      pauseEndTick = tickCount + 1;
+    }
+    lastTickNanos = nowNanos;
     tickCount++;
+    suspicionTicksByNodeId.values().removeIf(tick -> tick < tickCount - MAX_SILENT_TICKS);
     links.forEach(
         (nodeId, link) -> {
           if (tickCount % REPUBLISH_TICKS == 0) {
@@ -106,9 +129,35 @@ public final class PeerLinks {
     return link != null && link.diskNearlyFull;
   }
 
+  public boolean hasAnyPeerAnswered() {
+    return witnessDeadlineTick != Long.MAX_VALUE;
+  }
+
+  public boolean isRollbackOfAPeerSuspected() {
+    return !suspicionTicksByNodeId.isEmpty();
+  }
+
+  /** Returns the current marks of this node and of the peers that are up, by node ID. */
+  public Map<Integer, SyncMark> listCurrentMarks(int ownNodeId) {
+    Map<Integer, SyncMark> marks = new TreeMap<>();
+    marks.put(ownNodeId, ledger.getOwnMark());
+    links.forEach(
+        (nodeId, link) -> {
+          SyncMark mark = ledger.getPeerMark(nodeId);
+          if (mark != null && link.admittedTick >= tickCount - MAX_SILENT_TICKS) {
+            marks.put(nodeId, mark);
+          }
+        });
+    return marks;
+  }
+
   /** Holds all output, since a peer discards its evidence once this node confirms it. */
   public void holdUntilSynced() {
     lossUnsynced = true;
+  }
+
+  public boolean hasUnsyncedLoss() {
+    return lossUnsynced;
   }
 
   /** Notes that a batch with the ledger's record is durable. */
@@ -139,12 +188,22 @@ public final class PeerLinks {
     } else if (!ownMark.equals(link.verifiedMark)) {
       if (!ledger.accountsFor(ownMark)) {
         onLoss.accept(ownMark);
+      } else if (batch.getReceiverUninterrupted()) {
+        ledger.offerConfirmation(ownMark, "node " + nodeId);
       }
       link.verifiedMark = ownMark;
       markDue(nodeId);
     }
     boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
     link.heardFrom = true;
+    if (admitted) {
+      link.admittedTick = tickCount;
+    }
+    if (batch.getRollbackSuspected()) {
+      suspicionTicksByNodeId.put(nodeId, tickCount);
+    } else if (!suspicionTicksByNodeId.isEmpty()) {
+      suspicionTicksByNodeId.remove(nodeId);
+    }
     if (admitted && batch.hasFitness()) {
       fitness.onReport(nodeId, batch.getFitness());
     } else {
@@ -190,7 +249,9 @@ public final class PeerLinks {
             .setSender(ledger.getOwnMark())
             .setFitness(fitness.createReport(nodeId))
             .setAwaited(awaited)
-            .setDiskNearlyFull(diskNearlyFull);
+            .setDiskNearlyFull(diskNearlyFull)
+            .setRollbackSuspected(rollbackSuspected)
+            .setReceiverUninterrupted(link.admittedTick > pauseEndTick);
     SyncMark peerMark = ledger.getPeerMark(nodeId);
     if (peerMark != null) {
       batch.setReceiver(peerMark);

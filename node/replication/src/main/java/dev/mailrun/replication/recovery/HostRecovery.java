@@ -13,9 +13,11 @@ import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.replication.proto.NodeRecord;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.replication.proto.Split;
+import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.DataDirectory.Origin;
 import dev.mailrun.storage.directory.LogEnd;
+import dev.mailrun.storage.directory.StateFile;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.wal.WalRecovery;
 import dev.mailrun.storage.wal.WalSettings;
@@ -83,11 +85,20 @@ public final class HostRecovery {
 
     directory.delete(DAMAGE_FILE);
     directory.recordLogEnd(new LogEnd(ledger.getLogId(), wal.getEndPosition()));
+    // The marks of this process must differ from those that can confirm the disk.
+    ledger.onSynced(wal.getEndPosition());
+    environment.stateFile().write(Records.encodeMark(ledger.getOwnMark()));
+    environment.stateFile().sync();
     directory.acceptOrigin();
     return new Result(wal, ledger, groups.values().stream().map(this::describeGroup).toList());
   }
 
   private void assignTrust(IncarnationLedger ledger, DataDirectory directory) {
+    SyncMark laterMark = findLaterMark(ledger);
+    if (laterMark != null) {
+      findings.add("the state file has recorded a later log, so the disk was rolled back");
+      ledger.verification.setRolledBack(true);
+    }
     findings.forEach(finding -> LOG.warn("Node {} may have lost data: {}", nodeId, finding));
     LogEnd replacedEnd = directory.getWitnessedLogEnd();
     if (replacedEnd != null) {
@@ -96,7 +107,7 @@ public final class HostRecovery {
     }
     LogEnd witnessed = findWitnessedEnd();
     if (!findings.isEmpty()) {
-      ledger.recordLoss(0);
+      ledger.recordLoss(laterMark == null ? 0 : laterMark.getGeneration());
       groups.values().forEach(group -> group.setTrust(Trust.LOST));
     } else if (witnessed != null) {
       ledger.setLogId(witnessed.logId());
@@ -106,24 +117,45 @@ public final class HostRecovery {
       groups.values().forEach(DurableGroupState::acceptLoss);
     } else if (directory.isConfirmedIntact()) {
       LOG.info("The operator has confirmed that the disk of node {} is current", nodeId);
-      ledger.setUnverified(false);
+      ledger.recordConfirmation();
       groups.values().forEach(DurableGroupState::confirmIntact);
     } else if (directory.getOrigin() == Origin.COPY) {
       LOG.warn("Node {} may have lost data: the data directory is a copy", nodeId);
-      lowerTrust(ledger, Trust.LOST);
-    } else if (directory.getOrigin() == Origin.REMOUNTED && witnessed == null) {
-      LOG.info(
-          "The disk of node {} was mounted again, so it may be a restored volume. Each replica"
-              + " counts once a leader or all its voters have verified it, or after 'mailrun"
-              + " confirm-disk'",
-          nodeId);
-      lowerTrust(ledger, Trust.UNVERIFIED);
+      ledger.recordCopy();
+      groups.values().forEach(group -> group.lowerTrust(Trust.LOST));
+    } else {
+      if (groups.values().stream().anyMatch(DurableGroupState::isRemounted)) {
+        ledger.verification.beginWithoutRecord();
+      }
+      if (directory.getOrigin() == Origin.REMOUNTED && witnessed == null) {
+        beginVerification(ledger);
+      }
     }
   }
 
-  private void lowerTrust(IncarnationLedger ledger, Trust trust) {
-    ledger.setUnverified(true);
-    groups.values().forEach(group -> group.lowerTrust(trust));
+  private void beginVerification(IncarnationLedger ledger) {
+    LOG.info("The disk of node {} was mounted again, so it may be a restored volume", nodeId);
+    ledger.recordRemount();
+    groups.values().forEach(group -> group.lowerTrust(Trust.UNVERIFIED));
+    StateFile.Contents contents = environment.stateFile().getInitialContents();
+    if (contents != null && contents.isOnOtherDevice()) {
+      ledger.offerConfirmation(Records.decodeMark(contents.mark()), "the state file");
+    }
+  }
+
+  /** Returns the mark in the state file if it shows a rollback, or else null. */
+  private @Nullable SyncMark findLaterMark(IncarnationLedger ledger) {
+    StateFile.Contents contents = environment.stateFile().getInitialContents();
+    Origin origin = environment.directory().getOrigin();
+    if (contents == null || origin == Origin.FORK) {
+      return null;
+    }
+    // A copy at another path may have run beside this directory, and an emptied one is lost anyway.
+    // Only a new mount can hide an old volume in either place.
+    boolean applies =
+        origin == Origin.REMOUNTED || (contents.isOfSameDirectory() && nodeRecord != null);
+    SyncMark mark = Records.decodeMark(contents.mark());
+    return applies && !ledger.accountsFor(mark) ? mark : null;
   }
 
   /** Returns null unless a witness directory has recorded every sync of this log. */

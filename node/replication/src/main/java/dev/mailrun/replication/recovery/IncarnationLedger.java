@@ -15,6 +15,8 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Detects a disk that was rolled back in place, with evidence from outside that disk. Every batch
@@ -26,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * then on the old one.
  */
 public final class IncarnationLedger {
+  private static final Logger LOG = LoggerFactory.getLogger(IncarnationLedger.class);
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_INCARNATIONS = 64;
+
+  public final VerificationState verification;
 
   private final List<SyncMark> earlierIncarnations = new ArrayList<>();
   private final Map<Integer, SyncMark> peerMarks = new TreeMap<>();
@@ -48,6 +53,7 @@ public final class IncarnationLedger {
   /** Starts an incarnation after those of {@code stored}, whose log ends at {@code endPosition}. */
   IncarnationLedger(@Nullable NodeRecord stored, long endPosition, RandomGenerator random) {
     this.random = random;
+    verification = new VerificationState(stored);
     long generation = 1;
     allSuspected = stored == null;
     if (stored != null) {
@@ -110,8 +116,10 @@ public final class IncarnationLedger {
   /**
    * Starts a new incarnation if a peer's {@code mark} of the current one is beyond the log. The
    * process was then restored from a memory image, and {@link #accountsFor} rejects the mark.
+   *
+   * @return whether it did
    */
-  public void replaceIncarnationIfBehind(SyncMark mark) {
+  public boolean replaceIncarnationIfBehind(SyncMark mark) {
     if (mark.getIncarnationId() == current.getIncarnationId()
         && mark.getPosition() > current.getPosition()) {
       earlierIncarnations.add(current);
@@ -122,18 +130,39 @@ public final class IncarnationLedger {
               .build();
       allSuspected = false;
       dirty = true;
+      return true;
     }
+    return false;
   }
 
   /** Returns whether a peer's mark of an earlier incarnation is in accord with this disk. */
   public boolean accountsFor(SyncMark mark) {
     SyncMark oldest = earlierIncarnations.isEmpty() ? current : earlierIncarnations.getFirst();
-    return mark.getGeneration() < oldest.getGeneration()
-        || earlierIncarnations.stream()
-            .anyMatch(
-                own ->
-                    own.getIncarnationId() == mark.getIncarnationId()
-                        && own.getPosition() >= mark.getPosition());
+    return mark.getGeneration() < oldest.getGeneration() || contains(mark);
+  }
+
+  private boolean contains(SyncMark mark) {
+    return earlierIncarnations.stream()
+        .anyMatch(
+            own ->
+                own.getIncarnationId() == mark.getIncarnationId()
+                    && own.getPosition() >= mark.getPosition());
+  }
+
+  /** Handles a mark whose {@code holder} has been able to receive later ones ever since. */
+  public void offerConfirmation(SyncMark mark, String holder) {
+    if (contains(mark) && verification.tryConfirm(mark.getPosition())) {
+      LOG.info("The remounted disk is confirmed by {}", holder);
+    }
+  }
+
+  public boolean hasPeers() {
+    return !peerMarks.isEmpty();
+  }
+
+  /** Returns whether this process has treated every replica as lost. */
+  public boolean isLossKnown() {
+    return allSuspected;
   }
 
   /**
@@ -148,14 +177,34 @@ public final class IncarnationLedger {
     dirty = true;
     dataLost = true;
     forked = false;
+    verification.end();
     boolean first = !allSuspected;
     allSuspected = true;
     return first;
   }
 
-  /** Notes whether the disk may have been rolled back, although nothing shows that it was. */
-  void setUnverified(boolean unverified) {
-    this.unverified = unverified;
+  /** Notes that the disk is on a new mount, and so may have been rolled back. */
+  void recordRemount() {
+    verification.begin(current.getPosition(), unverified);
+    unverified = true;
+  }
+
+  void recordCopy() {
+    verification.end();
+    unverified = true;
+  }
+
+  /** Ends the doubt about the last mounts, but not one that an earlier mount has left. */
+  public void recordVerification() {
+    unverified = verification.wasUnverified();
+    verification.end();
+  }
+
+  /** Ends every doubt, on the operator's word. */
+  public void recordConfirmation() {
+    unverified = false;
+    verification.end();
+    dirty = true;
   }
 
   /**
@@ -164,6 +213,8 @@ public final class IncarnationLedger {
    */
   void recordFork() {
     peerMarks.clear();
+    verification.end();
+    verification.setRolledBack(false);
     forked = true;
     unverified = true;
     dataLost = false;
@@ -230,7 +281,7 @@ public final class IncarnationLedger {
   }
 
   public boolean isDirty() {
-    return dirty;
+    return dirty || verification.isDirty();
   }
 
   public void markDirty() {
@@ -248,6 +299,7 @@ public final class IncarnationLedger {
             .setForked(forked)
             .addAllEarlierLogIds(earlierLogIds)
             .setLogId(logId);
+    verification.writeTo(record);
     peerMarks.forEach(
         (nodeId, mark) -> record.addPeers(PeerMark.newBuilder().setNodeId(nodeId).setMark(mark)));
     batch.add(LogRecord.newBuilder().setNode(record).build());

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that may lack acknowledged entries, while no running peer knows whether they do. */
 class StaleDiskTest {
@@ -213,7 +212,6 @@ class StaleDiskTest {
   }
 
   @Test
-  @ExpectedToFail("without a witness directory, a reboot cannot be told from a restored volume")
   void rebootedNodeCountsWhileAnotherIsDown() {
     first.kill();
     rebootWithoutWitnessDirectory(second);
@@ -222,13 +220,14 @@ class StaleDiskTest {
   }
 
   @Test
-  @ExpectedToFail("volumes of a quorum that are restored together look like a power loss")
   void quorumOfRestoredVolumesWaitsForTheOperator() {
     stopLaggingNode();
     List<TestNode.Backup> images = List.of(first.copyBlocks(), second.copyBlocks());
     commitAndStopOthers();
-    first.restore(images.getFirst());
-    second.restore(images.getLast());
+    first.witnessDisk = null;
+    second.witnessDisk = null;
+    first.replaceVolume(images.getFirst());
+    second.replaceVolume(images.getLast());
     cluster.nodes.forEach(TestNode::start);
 
     assertThat(cluster.tryWrite(5_000)).isFalse();

@@ -3,6 +3,7 @@ package dev.mailrun.server.environment;
 import dev.mailrun.cluster.time.MachineClocks;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.Network;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,6 +49,7 @@ public record NodeEnvironment(
    */
   public record Storage(
       DataDirectory directory,
+      StateDirectory stateDirectory,
       StateStore store,
       Executor walWriter,
       Executor storeWriter,

@@ -3,6 +3,7 @@ package dev.mailrun.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.cluster.map.FailureDomains;
 import dev.mailrun.cluster.map.SettingsEdits;
+import dev.mailrun.cluster.member.DiskMonitor;
 import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.PartitionStatus;
@@ -94,6 +95,11 @@ final class ClusterJson {
     Json.writeEnum(json, "state", info.getState(), "NODE_STATE_");
     Json.writeEnum(json, "intent", info.getIntent(), "NODE_INTENT_");
     Json.writeEnum(json, "fitness", node.getFitness(), "FITNESS_");
+    Json.writeEnum(json, "disk", node.getDiskState(), "DISK_STATE_");
+    String diskWait = DiskMonitor.describeWait(node.getDiskState(), info.getName());
+    if (!diskWait.isEmpty()) {
+      json.writeStringField("diskDetail", diskWait);
+    }
     json.writeStringField("httpAddress", info.getHttpAddress());
     json.writeStringField("clientAddress", info.getClientAddress());
     json.writeStringField("peerAddress", info.getPeerAddress());

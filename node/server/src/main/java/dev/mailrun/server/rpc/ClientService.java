@@ -48,6 +48,7 @@ public final class ClientService {
   private final RequestRelay.Budget relayBudget = new RequestRelay.Budget();
   private NodeConnection.@Nullable Context relayContext;
   private @Nullable NodeProbes probes;
+  private @Nullable DiskMarkExchange diskMarks;
   private @Nullable ClusterClock clock;
   private ExpiryClock expiryClock = new ExpiryClock(() -> 0, 0);
   private Consumer<Boolean> requestListener = _ -> {};
@@ -90,6 +91,16 @@ public final class ClientService {
             member, environment, probe -> sessions.forEach(session -> session.sendProbe(probe)));
     member.setClientProber(probes);
     probes.broadcastBans();
+  }
+
+  /** Makes clients and workers the witnesses of a restored disk. */
+  public void enableDiskMarks(DiskMarkExchange exchange) {
+    diskMarks = exchange;
+    exchange.publishMarks();
+  }
+
+  DiskMarkExchange.@Nullable Subscriber createMarkSubscriber(Runnable requestFrame) {
+    return diskMarks == null ? null : diskMarks.createSubscriber(requestFrame);
   }
 
   /** Makes workers the witnesses of a suspension of this node, and lets requests expire in it. */

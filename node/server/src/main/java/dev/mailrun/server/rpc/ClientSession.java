@@ -50,6 +50,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private @Nullable Connection dialBack;
   private @Nullable WorkerSession worker;
   private @Nullable RequestRelay relay;
+  private final DiskMarkExchange.@Nullable Subscriber diskMarks;
   private ClientHello clientHello = ClientHello.getDefaultInstance();
   private Set<Permission> permissions = Set.of();
   private @Nullable FrameOutput output;
@@ -66,6 +67,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   ClientSession(ClientService service, Dispatcher dispatcher) {
     this.service = service;
     this.dispatcher = dispatcher;
+    this.diskMarks = service.createMarkSubscriber(this::getOutput);
     dispatcher.addPendingHandshakes(1);
   }
 
@@ -188,6 +190,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private void handleFrame(ClientFrame frame) {
     lastFrameMillis = service.getExpiryClock().readMillis(service.getNanoTime());
     service.onProbeFields(frame);
+    if (diskMarks != null) {
+      diskMarks.readFrame(frame);
+    }
     if (worker != null && frame.getEarliestMillis() != 0) {
       service.getClock().onWorkerTime(frame.getTimeEpoch() - 1, frame.getEarliestMillis());
     }
@@ -354,6 +359,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   void respond(Response response) {
     getOutput().addResponse(response);
+    if (diskMarks != null) {
+      diskMarks.recordAnswer();
+    }
     flushIfFull();
   }
 
@@ -409,6 +417,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
         ClusterClock.Interval interval = service.getClock().getInterval();
         frame.header.setEarliestMillis(interval == null ? 0 : interval.earliest());
         frame.header.setTimeEpoch(service.getClock().getEpoch() + 1);
+      }
+      if (diskMarks != null && !frame.header.hasRejection()) {
+        diskMarks.writeFrame(frame.header);
       }
       frame.header.setNodeMillis(service.getExpiryClock().readMillis(service.getNanoTime()));
       connection.send(frame.buildFrame());

@@ -1,7 +1,5 @@
 package dev.mailrun.server.rpc;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.ClientProber;
 import dev.mailrun.cluster.member.ClusterMember;
@@ -10,24 +8,17 @@ import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeProbe;
 import dev.mailrun.server.environment.NodeEnvironment;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Reaches nodes through this node's clients, which may have paths that no peer has. Before a
  * recovery they look for the lost nodes, and afterwards they deliver the bans.
- *
- * <p>A ban is an HMAC under the token that the nodes share, so no client can forge one.
  */
 public final class NodeProbes implements ClientProber {
-  private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final long BAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ClusterMember member;
@@ -46,7 +37,8 @@ public final class NodeProbes implements ClientProber {
   /** Sends the bans of the nodes that the map still lists, now and periodically. */
   public void broadcastBans() {
     for (NodeInfo node : member.listBannedNodes()) {
-      broadcaster.accept(createProbe(node).setBanProof(computeBanProof(node.getId())).build());
+      ByteString banProof = createSigner().signStatement("ban " + node.getId());
+      broadcaster.accept(createProbe(node).setBanProof(banProof).build());
     }
     environment.loop().schedule(BAN_INTERVAL_NANOS, this::broadcastBans);
   }
@@ -69,8 +61,7 @@ public final class NodeProbes implements ClientProber {
    * Stops this node if {@code banProof} is its own. A banned node's address may be in use again.
    */
   void checkBanProof(ByteString banProof) {
-    ByteString expected = computeBanProof(member.getNodeId());
-    if (MessageDigest.isEqual(expected.toByteArray(), banProof.toByteArray())) {
+    if (createSigner().isValidSignature("ban " + member.getNodeId(), banProof)) {
       var cause = FencedException.createForRelayedBan(member.getNodeId());
       environment.loop().execute(() -> environment.onFatalError().accept(cause));
     }
@@ -80,16 +71,8 @@ public final class NodeProbes implements ClientProber {
     return NodeProbe.newBuilder().setAddress(node.getClientAddress()).setClusterId(getClusterId());
   }
 
-  private ByteString computeBanProof(int nodeId) {
-    // The cluster ID keeps the key from being empty in a cluster without credentials.
-    String key = getClusterId() + " " + environment.networks().nodeToken();
-    try {
-      Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(new SecretKeySpec(key.getBytes(UTF_8), MAC_ALGORITHM));
-      return ByteString.copyFrom(mac.doFinal(("ban " + nodeId).getBytes(UTF_8)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("The JDK lacks " + MAC_ALGORITHM, e);
-    }
+  private NodeSigner createSigner() {
+    return new NodeSigner(getClusterId(), environment.networks().nodeToken());
   }
 
   private String getClusterId() {

@@ -1104,6 +1104,10 @@ components:
         fitness:
           description: Whether the node should lead. In the last four states it gives up its leaderships.
           enum: [unknown, fit, recovering, catching_up, slow, disk_full, no_workers, no_clients]
+        disk:
+          description: Why the node has replicas without a leader that count toward no majority.
+          enum: [ok, verifying, unconfirmed, copied, lost]
+        diskDetail: {type: string, description: "The cause and the remedy, unless `disk` is `ok`."}
         slotCount: {type: integer}
         replicaLoad: {type: integer}
         leaderLoad: {type: integer}

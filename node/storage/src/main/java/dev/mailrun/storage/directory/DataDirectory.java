@@ -75,6 +75,7 @@ public final class DataDirectory implements AutoCloseable {
     this.disk = disk;
     this.lockFile = lockFile;
     this.mountId = disk.getMountId();
+    new ConfirmationRequest(disk).delete();
     disk.createDirectory(METADATA_DIRECTORY);
     // A killed process may have left a rename that is visible but not durable.
     disk.syncDirectory(METADATA_DIRECTORY);

@@ -51,6 +51,12 @@ public final class LockFile implements AutoCloseable {
     clockFile = disk.open(CLOCK_PATH);
   }
 
+  public static boolean isLocked(Disk disk) {
+    try (Disk.OpenFile file = disk.open(PATH)) {
+      return !file.tryLock();
+    }
+  }
+
   /** Returns null if the file was never written, or is damaged. */
   public @Nullable Contents read() {
     ByteBuffer first = Checksums.readVerified(file, FIRST_FRAME_BYTES);

@@ -35,9 +35,13 @@ import org.jspecify.annotations.Nullable;
 public final class NodeConnection {
   /** What all connections of one client share. */
   public record Context(
-      EventLoop loop, Network network, FrameBatcher batcher, ClusterTimeTracker timeTracker) {
+      EventLoop loop,
+      Network network,
+      FrameBatcher batcher,
+      ClusterTimeTracker timeTracker,
+      DiskMarkTracker markTracker) {
     public Context(EventLoop loop, Network network, FrameBatcher batcher) {
-      this(loop, network, batcher, new ClusterTimeTracker());
+      this(loop, network, batcher, new ClusterTimeTracker(), new DiskMarkTracker());
     }
   }
 
@@ -91,6 +95,7 @@ public final class NodeConnection {
   private final Map<Long, Exchange> unsent = new LinkedHashMap<>();
   private final Map<Long, Exchange> unanswered = new LinkedHashMap<>();
   private ClientFrame.@Nullable Builder nextFrame;
+  private int markedNodeId;
   private long lastRequestId;
   private OptionalLong nodeMillis = OptionalLong.empty();
   private long lastFrameNanos;
@@ -112,6 +117,7 @@ public final class NodeConnection {
     this.listener = listener;
     this.accessToken = hello.getAccessToken();
     this.connection = context.network().connect(address, new Handler());
+    context.markTracker().recordConnectionAttempt(address, context.loop().getNanoTime());
     editNextFrame().setHello(hello);
     ping();
   }
@@ -288,6 +294,7 @@ public final class NodeConnection {
       ready = true;
       requestFlush();
     }
+    exchangeDiskMarks(frame);
     for (int index = 0; index < frame.getProbesCount(); index++) {
       ProbeListener.startProbe(frame.getProbes(index), this, context, accessToken);
     }
@@ -303,6 +310,17 @@ public final class NodeConnection {
     }
   }
 
+  private void exchangeDiskMarks(NodeFrame frame) {
+    DiskMarkTracker tracker = context.markTracker();
+    if (frame.getMarkedNodeId() != 0) {
+      markedNodeId = frame.getMarkedNodeId();
+      editNextFrame().setHeldDiskMarks(tracker.describeMarks(markedNodeId, lastFrameNanos));
+    }
+    if (frame.getDiskMarksCount() > 0) {
+      tracker.recordMarks(markedNodeId, address, frame.getDiskMarksList(), lastFrameNanos);
+    }
+  }
+
   private void closeAsUnavailable(String description) {
     closeWithReason(
         Results.create(
@@ -314,6 +332,7 @@ public final class NodeConnection {
       return;
     }
     closeReason = reason;
+    context.markTracker().recordLastFrame(markedNodeId, lastFrameNanos);
     if (!ready) {
       connection.avoidAddress();
     }

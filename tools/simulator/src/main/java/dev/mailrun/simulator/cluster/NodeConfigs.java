@@ -81,7 +81,8 @@ final class NodeConfigs {
             apply.announceBytes(),
             apply.checkpointInterval(),
             apply.checkpointBytes()),
-        settings.snapshots());
+        settings.snapshots(),
+        ReplicationSettings.DiskVerification.DEFAULT);
   }
 
   /** The cluster adopts the longest retention of its nodes, so this value must have no effect. */
@@ -105,6 +106,11 @@ final class NodeConfigs {
             defaults.log().spareDiskBytes(),
             defaults.log().cachedBytes());
     return new ReplicationSettings(
-        defaults.tickInterval(), defaults.raft(), log, defaults.apply(), defaults.snapshots());
+        defaults.tickInterval(),
+        defaults.raft(),
+        log,
+        defaults.apply(),
+        defaults.snapshots(),
+        ReplicationSettings.DiskVerification.DEFAULT);
   }
 }

@@ -21,7 +21,9 @@ import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.directory.ConfirmationRequest;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.MemoryDisk;
 import io.micrometer.core.instrument.Meter;
@@ -51,7 +53,9 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final Latency healthyDiskLatency;
   private NodeStorage storage = NodeStorage.createEmpty();
-  private @Nullable MemoryDisk witnessDisk = new MemoryDisk();
+  private @Nullable MemoryDisk witnessDisk;
+  private MemoryDisk stateDisk = new MemoryDisk();
+  private boolean isStateOnOtherDevice = true;
   private KeyValueReader store = storage.store();
   private Latency readLatency = READ_LATENCY;
   private @Nullable Latency slowDiskLatency;
@@ -185,15 +189,42 @@ public final class SimulatedNode {
     corruptionExpected = true;
   }
 
-  /** Makes later processes run without a witness directory. */
-  public void removeWitnessDirectory() {
-    witnessDisk = null;
+  /** Makes later processes run with a witness directory. */
+  public void addWitnessDirectory() {
+    witnessDisk = new MemoryDisk();
   }
 
-  /** Kills the node, and runs {@code mailrun confirm-disk}. */
-  public void confirmDisk() {
+  /** Stops the node, and mounts its volume on a machine that has no state file of it. */
+  public void moveVolume() {
+    losePower();
+    scheduler.trace(this, "moves to another machine");
+    witnessDisk = witnessDisk == null ? null : new MemoryDisk();
+    stateDisk = new MemoryDisk();
+  }
+
+  /** Makes later processes find their state file on the disk of their data directory. */
+  public void moveStateFileToDataDisk() {
+    isStateOnOtherDevice = false;
+  }
+
+  /** Returns the disk of the state file, as a snapshot of the whole machine includes it. */
+  public MemoryDisk copyStateDisk() {
+    return stateDisk.copyBlocks();
+  }
+
+  /** Kills the node first if it is running. */
+  public void replaceStateDisk(MemoryDisk snapshot) {
     kill();
+    stateDisk = snapshot;
+  }
+
+  /** Runs {@code mailrun confirm-disk}. */
+  public void confirmDisk() {
     scheduler.trace(this, "has its disk confirmed");
+    if (node != null) {
+      new ConfirmationRequest(storage.disk()).submit();
+      return;
+    }
     storage.disk().setCapacityBytes(1L << 40);
     try (DataDirectory directory = DataDirectory.open(storage.disk())) {
       directory.confirmIntact();
@@ -269,6 +300,7 @@ public final class SimulatedNode {
             new NodeEnvironment.Networks(loop, loop, this::getPermissions, nodeToken),
             new NodeEnvironment.Storage(
                 DataDirectory.open(storage.disk(), witnessDisk),
+                new StateDirectory(stateDisk, isStateOnOtherDevice, "data"),
                 openStore(),
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> READ_LATENCY),
@@ -376,10 +408,13 @@ public final class SimulatedNode {
     powerLossPending = false;
     shuttingDown = false;
     storage = storage.afterCrash(powerLost, random);
-    if (witnessDisk != null && powerLost) {
-      witnessDisk.losePower(random);
-    } else if (witnessDisk != null) {
-      witnessDisk.killProcess();
+    for (MemoryDisk disk :
+        witnessDisk == null ? List.of(stateDisk) : List.of(stateDisk, witnessDisk)) {
+      if (powerLost) {
+        disk.losePower(random);
+      } else {
+        disk.killProcess();
+      }
     }
   }
 

@@ -36,7 +36,7 @@ final class DataLossBudget {
     return true;
   }
 
-  boolean isCharged(SimulatedNode node) {
+  private boolean isCharged(SimulatedNode node) {
     return nodeIdsByDamagedNode.containsKey(node);
   }
 

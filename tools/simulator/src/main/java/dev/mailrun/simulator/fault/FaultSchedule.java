@@ -53,7 +53,6 @@ public final class FaultSchedule {
   private final Map<String, Long> counters = new TreeMap<>();
   private boolean majorityDestroyed;
   private boolean healed;
-  private boolean witnessDirectoriesRemoved;
 
   public FaultSchedule(
       Scheduler scheduler, SimulatedCluster cluster, Clients clients, SplittableRandom random) {
@@ -95,11 +94,10 @@ public final class FaultSchedule {
     return hasReplica;
   }
 
-  /** In half of the seeds, the nodes cannot tell a reboot from a restored volume. */
+  /** In a quarter of the seeds, the nodes get witness directories at their next start. */
   public void drawWitnessDirectories() {
-    if (random.nextBoolean()) {
-      witnessDirectoriesRemoved = true;
-      cluster.getNodes().forEach(SimulatedNode::removeWitnessDirectory);
+    if (random.nextInt(4) == 0) {
+      cluster.getNodes().forEach(SimulatedNode::addWitnessDirectory);
     }
   }
 
@@ -277,23 +275,8 @@ public final class FaultSchedule {
           .findFirst()
           .ifPresent(SimulatedNode::losePower);
     }
-    confirmDisksIfANodeIsDown();
     correctClocksIfTimeCannotResume();
     scheduler.trace("HEALTHY");
-  }
-
-  /** A rebooted node without a witness directory waits for all voters, or for the operator. */
-  public void confirmDisksIfANodeIsDown() {
-    if (!witnessDirectoriesRemoved
-        || cluster.getNodes().stream().allMatch(node -> node.getProcess() != null)) {
-      return;
-    }
-    for (SimulatedNode node : faults.listNodes()) {
-      if (node.getProcess() != null && !faults.hasDataLoss(node)) {
-        node.confirmDisk();
-        node.start();
-      }
-    }
   }
 
   /**

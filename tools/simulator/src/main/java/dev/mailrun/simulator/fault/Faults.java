@@ -62,10 +62,6 @@ final class Faults {
     return !dataLossBudget.isUnused();
   }
 
-  boolean hasDataLoss(SimulatedNode node) {
-    return dataLossBudget.isCharged(node);
-  }
-
   void recordPlannedRemoval() {
     clockBudget.recordPlannedRemoval();
   }

@@ -4,6 +4,7 @@ import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.transport.EventLoop.ScheduledTask;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,9 @@ final class SingleWitnessRollback {
   private void rollBack(SimulatedNode victim, SimulatedNode witness) {
     FaultKind kind = random.nextInt(4) == 0 ? FaultKind.CORRUPT_FILE : FaultKind.RESTORED_VOLUME;
     Runnable restartVictim = faults.inject(kind, victim);
+    if (!restartVictim.equals(Faults.SKIPPED)) {
+      victim.replaceStateDisk(new MemoryDisk());
+    }
     if (random.nextBoolean() && witness.getProcess() != null) {
       witness.losePower();
       witness.start();

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -20,11 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedConnection implements Connection {
   private static final int HIGH_WATER_BYTES = 64 << 10;
   private static final long PARTIAL_FRAME_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
-  private static final int MAX_CONNECT_ATTEMPTS = 6;
   private static final Latency RETRANSMISSION_DELAY = Latency.ofMillis(1, 200);
   private static final Latency REPEAT_DELAY = Latency.ofMillis(0, 1_500);
 
   /** A handshake frame is never dropped or repeated, which a peer could not distinguish. */
+  private static final Duration SYN_INTERVAL = Duration.ofSeconds(1);
+
   private static final int HANDSHAKE_FRAME_COUNT = 1;
 
   private sealed interface Segment {}
@@ -74,14 +76,10 @@ final class SimulatedConnection implements Connection {
     Machine local = process.machine;
     Machine remote = network.getMachine(listenAddress);
     SimulatedNetwork.Listener listener = network.findListener(listenAddress);
-    if (!network.canDeliver(local, remote) || !network.canDeliver(remote, local)) {
-      if (attempt == MAX_CONNECT_ATTEMPTS) {
-        abort("Connection timed out");
-      } else {
-        // Linux doubles the delay between SYN packets.
-        network.scheduler.schedule(
-            Duration.ofSeconds(1L << (attempt - 1)), () -> attemptConnect(attempt + 1));
-      }
+    if (SYN_INTERVAL.toMillis() * (attempt - 1) >= Network.CONNECT_TIMEOUT_MILLIS) {
+      abort("Connection timed out");
+    } else if (!network.canDeliver(local, remote) || !network.canDeliver(remote, local)) {
+      network.scheduler.schedule(SYN_INTERVAL, () -> attemptConnect(attempt + 1));
     } else if (listener == null) {
       abort("Connection refused");
     } else {

@@ -30,7 +30,7 @@ class DormantSurvivorTest {
     splitWithoutNewerNode();
     lost.losePower();
     older.losePower();
-    older.emptyWitnessDirectory();
+    older.deleteStateFile();
     older.disk = disk;
     older.store = store;
     older.start();

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the ring of seven nodes, nodes 1 to 3 are the controllers and hold partitions 1 to 4. */
 class LostMajorityTest {
@@ -185,19 +184,45 @@ class LostMajorityTest {
   }
 
   @Test
-  @ExpectedToFail("Nodes that nothing reaches equal destroyed ones, and learn of no ban")
-  void recoveryLeavesNoSecondControllerAmongNodesThatNothingReaches() {
+  void lastOfThreeNodesLeadsAfterARecoveryAndARebootAlthoughItsSeedIsDown() {
+    var small = MemberCluster.form(1, 3, 1);
+    MemberNode survivor = small.getNode(2);
+    small.nodes.subList(0, 2).forEach(MemberNode::losePower);
+    small.runSeconds(15);
+    small.execute(survivor, createRequest(0, true, "1", "2"));
+    small.runSeconds(10);
+
+    survivor.losePower();
+    survivor.seedAddresses = List.of(small.createNode().getPeerAddress());
+    survivor.start();
+    small.runSeconds(5);
+
+    assertThat(listControllerLeaders(small)).hasSize(1);
+  }
+
+  /** Nodes that nothing reaches equal destroyed ones, so the operator must have stopped them. */
+  @Test
+  void nodesThatARecoveryCannotReachKeepTheirControllerUntilTheirBanArrives() {
     var small = MemberCluster.form(1, 3, 1);
     List<MemberNode> cutOffNodes = small.nodes.subList(0, 2);
-    small.isolate(cutOffNodes);
+    Runnable endPartition = small.isolate(cutOffNodes);
     small.runSeconds(15);
 
     small.execute(small.getNode(2), createRequest(0, true, "1", "2"));
     small.runSeconds(10);
+    assertThat(listControllerLeaders(small)).hasSize(2);
+    endPartition.run();
+    small.runSeconds(10);
 
-    assertThat(small.listUpNodes().stream().flatMap(node -> node.member.listReplicas().stream()))
-        .filteredOn(r -> r.groupId() == 0 && r.role() == ReplicaStatus.Role.LEADER)
-        .hasSize(1);
+    assertThat(cutOffNodes).noneMatch(MemberNode::isUp);
+    assertThat(listControllerLeaders(small)).hasSize(1);
+  }
+
+  private static List<ReplicaStatus> listControllerLeaders(MemberCluster members) {
+    return members.listUpNodes().stream()
+        .flatMap(node -> node.member.listReplicas().stream())
+        .filter(replica -> replica.groupId() == 0 && replica.role() == ReplicaStatus.Role.LEADER)
+        .toList();
   }
 
   @Test

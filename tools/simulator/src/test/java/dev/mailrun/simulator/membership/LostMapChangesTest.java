@@ -64,7 +64,7 @@ class LostMapChangesTest {
   void unlistedNodeDoesNotReplaceTheMapOfARestartedSurvivor() {
     for (int count = 0; count < 10; count++) {
       cluster.listUpNodes().forEach(MemberNode::losePower);
-      survivor.emptyWitnessDirectory();
+      survivor.deleteStateFile();
       survivor.start();
       unlistedNode.start();
       cluster.runSeconds(10);

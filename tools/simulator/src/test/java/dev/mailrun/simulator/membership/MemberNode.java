@@ -19,6 +19,7 @@ import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.transport.TurnScheduler;
 import java.io.IOException;
@@ -41,7 +42,7 @@ final class MemberNode {
   String zone;
   List<String> seedAddresses;
   int stateMachineVersion = 3;
-  private MemoryDisk witnessDisk = new MemoryDisk();
+  MemoryDisk stateDisk = new MemoryDisk();
   MemoryDisk disk = new MemoryDisk();
   MemoryStateStore store = new MemoryStateStore();
   SimulatedProcess process;
@@ -87,7 +88,7 @@ final class MemberNode {
                 machine.getClock()::getWallMillis,
                 process::getNanoTime,
                 machine.getClock().getBootId()),
-            DataDirectory.open(disk, witnessDisk),
+            DataDirectory.open(disk),
             createThread(),
             this::fail);
     var settings =
@@ -117,7 +118,7 @@ final class MemberNode {
   void losePower() {
     process.losePower();
     disk.losePower(cluster.random);
-    witnessDisk.losePower(cluster.random);
+    stateDisk.losePower(cluster.random);
     forgetProcess();
   }
 
@@ -126,14 +127,15 @@ final class MemberNode {
         () -> {
           process.kill();
           disk.killProcess();
-          witnessDisk.killProcess();
+          stateDisk.killProcess();
           forgetProcess();
         });
     cluster.waitUntil(name + " stops", () -> !isUp());
   }
 
-  void emptyWitnessDirectory() {
-    witnessDisk = new MemoryDisk();
+  /** Also stands for a move to another machine. */
+  void deleteStateFile() {
+    stateDisk = new MemoryDisk();
   }
 
   void emptyDisk() {
@@ -158,6 +160,8 @@ final class MemberNode {
               environment.turns(),
               messenger,
               environment.directory(),
+              new StateDirectory(stateDisk, true, "data")
+                  .openFile(member.getMap().getClusterId(), nodeId),
               store,
               executors,
               environment.random(),

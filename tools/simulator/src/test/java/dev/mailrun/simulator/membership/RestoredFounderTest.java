@@ -16,9 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A node without a witness directory returns on a volume from the time when it was alone. */
+/** A node returns on a volume from the time when it was alone, mostly without its state file. */
 class RestoredFounderTest {
   private final MemberCluster cluster = MemberCluster.form(1, 1, 1);
   private final MemberNode founder = cluster.getNode(0);
@@ -54,9 +53,10 @@ class RestoredFounderTest {
   }
 
   @Test
-  @ExpectedToFail("without a trace of its peers, the founder equals a rebooted one-node cluster")
   void isolatedFounderWaitsWithoutATraceOfItsPeers() {
+    MemoryDisk stateDisk = founder.stateDisk;
     growAndRestore(2);
+    founder.stateDisk = stateDisk;
 
     verifyIsolatedFounderWaits();
   }
@@ -100,7 +100,7 @@ class RestoredFounderTest {
   void founderThatElectedItselfAndRebootsDiscardsItsLogs(int peerCount) {
     Runnable endPartition = electIsolatedFounder(peerCount);
     founder.losePower();
-    founder.emptyWitnessDirectory();
+    founder.deleteStateFile();
     endPartition.run();
     founder.start();
     cluster.waitUntil("the log is replayed", () -> !founder.member.isReplaying());
@@ -123,7 +123,7 @@ class RestoredFounderTest {
     }
     cluster.runSeconds(2);
     founder.losePower();
-    founder.emptyWitnessDirectory();
+    founder.deleteStateFile();
     endPartition.run();
     founder.start();
     cluster.runSeconds(10);
@@ -186,17 +186,21 @@ class RestoredFounderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void emptiedFounderPrefersItsSeedsAndThenAMapWithAController(boolean hasObsoleteMajority) {
-    verifyEmptiedFounderJoinsTheNewNodes(hasObsoleteMajority, hasObsoleteMajority);
+    emptyFounderBetweenTwoSides(hasObsoleteMajority, hasObsoleteMajority);
+
+    verifyFounderIsOnTheSideOf(cluster.nodes.subList(3, 5));
   }
 
+  /** Only the seeds tell which of two sides with a controller the operator intends. */
   @Test
-  @ExpectedToFail("Only the seeds tell which of two sides with a controller the operator intends")
-  void emptiedFounderWithoutSeedsIgnoresAnObsoleteMajority() {
-    verifyEmptiedFounderJoinsTheNewNodes(true, false);
+  void emptiedFounderWithoutSeedsJoinsTheFirstSideWithAControllerThatReachesIt() {
+    emptyFounderBetweenTwoSides(true, false);
+
+    verifyFounderIsOnTheSideOf(cluster.nodes.subList(1, 3));
   }
 
   /** The obsolete nodes reach the emptied founder first. */
-  private void verifyEmptiedFounderJoinsTheNewNodes(boolean hasObsoleteMajority, boolean hasSeeds) {
+  private void emptyFounderBetweenTwoSides(boolean hasObsoleteMajority, boolean hasSeeds) {
     growAndRestore(2);
     cluster.listUpNodes().forEach(MemberNode::losePower);
     founder.start();
@@ -217,10 +221,12 @@ class RestoredFounderTest {
     cluster.runSeconds(3);
     endPartition.run();
     cluster.runSeconds(20);
+  }
 
-    assertThat(newNodes).allMatch(MemberNode::isUp);
+  private void verifyFounderIsOnTheSideOf(List<MemberNode> side) {
+    assertThat(side).allMatch(MemberNode::isUp);
     assertThat(founder.member.getMap().getGrowthTokensMap())
-        .isEqualTo(newNodes.getFirst().member.getMap().getGrowthTokensMap());
+        .isEqualTo(side.getFirst().member.getMap().getGrowthTokensMap());
   }
 
   @Test
@@ -371,7 +377,7 @@ class RestoredFounderTest {
   void rebootedOnlyNodeLeadsOnceItsSeedStartsOrItsDiskIsConfirmed(boolean isConfirmed) {
     MemberNode seed = cluster.createNode();
     founder.losePower();
-    founder.emptyWitnessDirectory();
+    founder.deleteStateFile();
     founder.seedAddresses = List.of(founder.getPeerAddress(), seed.getPeerAddress());
     founder.start();
     cluster.runSeconds(20);
@@ -401,7 +407,7 @@ class RestoredFounderTest {
 
   private void restoreFounder(MemoryDisk disk, MemoryStateStore store) {
     founder.losePower();
-    founder.emptyWitnessDirectory();
+    founder.deleteStateFile();
     founder.disk = disk;
     founder.store = store;
   }
@@ -416,7 +422,7 @@ class RestoredFounderTest {
     return endPartition;
   }
 
-  /** They are the loss of {@link #isolatedFounderWaitsWithoutATraceOfItsPeers}. */
+  /** A founder that no evidence reaches equals a rebooted one-node cluster, and so serves. */
   private void forgetKeysOfFounder() {
     cluster.committedKeys.removeAll(founder.proposedKeys);
   }

@@ -22,6 +22,10 @@ public final class ManagedProcess {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    // A node's state file stays with the other files of the test, and out of the home directory.
+    builder
+        .environment()
+        .put("XDG_STATE_HOME", logFile.resolveSibling("state").toAbsolutePath().toString());
     Runtime.getRuntime().addShutdownHook(new Thread(this::kill));
   }
 

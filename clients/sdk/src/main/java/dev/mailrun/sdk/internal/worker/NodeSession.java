@@ -64,6 +64,7 @@ final class NodeSession implements NodeConnection.Listener {
   private final CreditBalance taskCredits = new CreditBalance(0);
   private final CreditBalance byteCredits = new CreditBalance(NEGLIGIBLE_CREDIT_BYTES);
   private final ArrivalClock arrivalClock = new ArrivalClock();
+  private final long dialNanos;
   private volatile long leaseEndNanos;
   private double capacityShare;
   private int taskCount;
@@ -93,7 +94,8 @@ final class NodeSession implements NodeConnection.Listener {
       WorkerHello workerHello) {
     this.loop = context.loop();
     this.listener = listener;
-    this.lastTaskNanos = loop.getNanoTime();
+    this.dialNanos = loop.getNanoTime();
+    this.lastTaskNanos = dialNanos;
     this.leaseEndNanos = lastTaskNanos;
     this.offerEndNanos = lastTaskNanos;
     this.connection = new NodeConnection(address, context, hello, this);
@@ -104,6 +106,10 @@ final class NodeSession implements NodeConnection.Listener {
 
   String getAddress() {
     return connection.getAddress();
+  }
+
+  long getDialNanos() {
+    return dialNanos;
   }
 
   boolean isResponsive() {

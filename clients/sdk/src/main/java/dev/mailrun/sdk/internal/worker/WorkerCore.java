@@ -376,7 +376,10 @@ public final class WorkerCore {
         if (Integer.bitCount(failureCount) == 1) {
           LOG.warn("Will reconnect to node {} after: {}", address, PrintableText.escape(failure));
         }
-        long retryTick = tickCount + Math.min(failureCount, MAX_BACKOFF_TICKS);
+        // The time that the attempt took counts toward the backoff.
+        long elapsedTicks = (loop.getNanoTime() - session.getDialNanos()) / TICK_NANOS;
+        long retryTick =
+            tickCount + Math.max(1, Math.min(failureCount, MAX_BACKOFF_TICKS) - elapsedTicks);
         backoffs.put(address, new Backoff(failureCount, retryTick));
         selector.onFailure(address);
       }

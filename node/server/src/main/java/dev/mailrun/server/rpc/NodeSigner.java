@@ -1,0 +1,38 @@
+package dev.mailrun.server.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Signs statements that clients carry between nodes. A signature is an HMAC under the token that
+ * the nodes share, so no client can forge one, and another cluster does not accept it.
+ */
+record NodeSigner(String clusterId, String nodeToken) {
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+
+  ByteString signStatement(String statement) {
+    // The cluster ID keeps the key from being empty in a cluster without credentials.
+    String key = clusterId + " " + nodeToken;
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(new SecretKeySpec(key.getBytes(UTF_8), MAC_ALGORITHM));
+      return ByteString.copyFrom(mac.doFinal(statement.getBytes(UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("The JDK lacks " + MAC_ALGORITHM, e);
+    }
+  }
+
+  boolean isValidSignature(String statement, ByteString signature) {
+    return MessageDigest.isEqual(signStatement(statement).toByteArray(), signature.toByteArray());
+  }
+
+  @Override
+  public String toString() {
+    return "NodeSigner[" + clusterId + "]";
+  }
+}

@@ -1,0 +1,154 @@
+package dev.mailrun.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.cluster.wire.AdminRequest;
+import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.NodeStatus;
+import dev.mailrun.cluster.wire.StatusRequest;
+import dev.mailrun.protocol.ClientHello;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DiskMark;
+import dev.mailrun.protocol.DiskState;
+import dev.mailrun.protocol.HeldDiskMarks;
+import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.simulator.cluster.NodeCopies;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.transport.client.FrameBatcher;
+import dev.mailrun.transport.client.NodeConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The marks that clients carry, and what the operator sees of a disk that waits. */
+class DiskMarkTest {
+  private final Simulation simulation = Simulation.start(Scenario.REBOOTS, 31, null);
+  private final List<SimulatedNode> nodes = simulation.cluster.getNodes();
+  private final SimulatedNode node = nodes.getFirst();
+  private final Machine clientMachine = simulation.cluster.getNetwork().addMachine("visitor");
+  private final List<DiskMark> receivedMarks = new ArrayList<>();
+  private SimulatedProcess client;
+  private NodeConnection.Context context;
+
+  @BeforeEach
+  void startClient() {
+    assertThat(nodes).hasSize(3);
+    client =
+        clientMachine.startProcess(
+            failure -> {
+              throw new AssertionError(failure);
+            });
+    context = new NodeConnection.Context(client, client, FrameBatcher.createAdaptive(client));
+  }
+
+  @Test
+  void alteredMarkIsIgnored() {
+    visitNode(_ -> {});
+    DiskMark mark =
+        receivedMarks.stream()
+            .filter(received -> received.getNodeId() == node.getLastNodeId())
+            .findFirst()
+            .orElseThrow();
+    var held = HeldDiskMarks.newBuilder().addMarks(mark.toBuilder().setPosition(1L << 40));
+    nodes.getLast().kill();
+
+    visitNode(connection -> connection.editNextFrame().setHeldDiskMarks(held));
+
+    assertThat(node.listReplicas()).isNotEmpty().noneMatch(ReplicaStatus::suspect);
+    assertThat(node.readGauge("mailrun.disk.late.marks")).isZero();
+  }
+
+  @Test
+  void clientThatVisitedACloneRaisesAnAlertOnceAndStopsNothing() {
+    SimulatedNode clone =
+        new NodeCopies(simulation.scheduler, simulation.cluster, simulation.random).copyNode(0);
+    simulation
+        .cluster
+        .getNetwork()
+        .partition(List.of(clone.getMachine()), nodes.stream().map(n -> n.getMachine()).toList());
+    clone.start();
+    runSeconds(1);
+    clientMachine.overrideHost(node.toString(), clone.getMachine());
+    visitNode(_ -> {});
+    clientMachine.overrideHost(node.toString(), node.getMachine());
+    nodes.getLast().kill();
+
+    visitNode(_ -> {});
+    assertThat(node.readGauge("mailrun.disk.late.marks")).isOne();
+    assertThat(node.listReplicas()).noneMatch(ReplicaStatus::suspect);
+
+    node.losePower();
+    node.start();
+    runSeconds(1);
+    visitNode(_ -> {});
+    runSeconds(2);
+    assertThat(simulation.cluster.findLeadersOfAllGroups()).isNotNull();
+  }
+
+  @Test
+  void statusAndReadinessNameTheNodeThatWaitsUntilItIsConfirmed() {
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
+    nodes.forEach(SimulatedNode::kill);
+    node.moveVolume();
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    runSeconds(4);
+
+    assertThat(queryDiskStates(nodes.get(1)))
+        .containsExactlyInAnyOrder(
+            DiskState.DISK_STATE_UNCONFIRMED, DiskState.DISK_STATE_OK, DiskState.DISK_STATE_OK);
+    assertThat(node.getMember().findUnreadyCause())
+        .contains(node.toString(), "mailrun confirm-disk");
+
+    node.confirmDisk();
+    runSeconds(4);
+
+    assertThat(node.getMember().findUnreadyCause()).isNull();
+    assertThat(queryDiskStates(node)).containsOnly(DiskState.DISK_STATE_OK);
+  }
+
+  private List<DiskState> queryDiskStates(SimulatedNode target) {
+    List<AdminResponse> responses = new ArrayList<>();
+    simulation.cluster.executeAdminRequest(
+        target,
+        AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
+        responses::add);
+    runSeconds(7);
+    return responses.getFirst().getStatus().getNodesList().stream()
+        .map(NodeStatus::getDiskState)
+        .toList();
+  }
+
+  /** Stays connected for a second. {@code editHello} runs before the first frame is sent. */
+  private void visitNode(Consumer<NodeConnection> editHello) {
+    var listener =
+        new NodeConnection.Listener() {
+          @Override
+          public void onFrame(NodeConnection connection, NodeFrame frame) {
+            receivedMarks.addAll(frame.getDiskMarksList());
+          }
+
+          @Override
+          public void onClose(NodeConnection connection, CommandResult reason) {}
+        };
+    client.execute(
+        () -> {
+          var connection =
+              new NodeConnection(
+                  node + ":7421", context, ClientHello.getDefaultInstance(), listener);
+          editHello.accept(connection);
+          client.schedule(Duration.ofMillis(900).toNanos(), connection::close);
+        });
+    runSeconds(1);
+  }
+
+  private void runSeconds(int seconds) {
+    simulation.scheduler.runFor(Duration.ofSeconds(seconds));
+  }
+}
