@@ -8,10 +8,13 @@ import dev.mailrun.protocol.Results;
 
 /** Recognizes the clients, workers, gateways and forwarding nodes of 0.1.0 and 0.2.0. */
 final class ClientReleases {
-  /** Those releases retry every other rejection until their timeout. */
+  /**
+   * Those programs show the message when their timeout ends. A denial would fail them sooner, but a
+   * gateway replaces its message. Senders also retry this code, and so lose nothing in an upgrade.
+   */
   static final CommandResult REFUSAL =
       Results.create(
-          ResultCode.RESULT_CODE_PERMISSION_DENIED,
+          ResultCode.RESULT_CODE_UNAVAILABLE,
           "This cluster refuses programs of Mailrun 0.1.0 and 0.2.0. Rebuild the application with"
               + " the SDK of 0.3.0 or later, and start gateways from the cluster's release");
 

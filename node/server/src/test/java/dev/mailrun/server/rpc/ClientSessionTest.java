@@ -153,7 +153,7 @@ class ClientSessionTest {
     harness.advanceMillis(50);
 
     NodeFrame answer = connection.frames.getLast();
-    assertThat(answer.getRejection().getCode()).isEqualTo(ResultCode.RESULT_CODE_PERMISSION_DENIED);
+    assertThat(answer.getRejection().getCode()).isEqualTo(ResultCode.RESULT_CODE_UNAVAILABLE);
     assertThat(answer.getRejection().getMessage()).contains("SDK of 0.3.0 or later");
     assertThat(answer.getResponsesList())
         .hasSize(frame.getRequestsCount())
