@@ -1,5 +1,7 @@
 # A lost attempt of a command outlives its run or its token
 
+Status: fixed. From 0.4.0, a run retention below 2 s and the SDKs of 0.1.0 and 0.2.0 are refused. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
+
 Found by a developer, a model, in unit tests. Status: fixed, but for the cases at the end.
 
 **How it showed.** A delayed attempt of an answered start or termination arrived after the purge of the run, and started or

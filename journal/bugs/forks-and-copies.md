@@ -2,7 +2,7 @@
 
 Found by the models that wrote and reviewed `mailrun fork`; see [identity.md](../identity.md). Only the last was shown on real processes.
 
-Status: open for unforked copies of all nodes, and for a copy that runs 0.1.0 until it is fenced.
+Status: open for unforked copies of all nodes. From 0.4.0, a copy that runs 0.1.0 is [refused at the handshake](../old-binaries.md).
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 Found in the documentation by a model. Promise: P2, HOOK-2.
 
-Status: open
+Status: a documented assumption, which `WebhookRoutesTest.unsignedReferenceHeaderAloneDecidesWhetherEqualBodiesAreDuplicates` tests
 
 ## How it shows
 

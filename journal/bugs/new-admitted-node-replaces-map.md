@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bd70fb2. The build before b647f834 has it too.
 
-Status: fixed. A node of an earlier release is not checked
+Status: fixed. The switch to version 4 gives a map of an earlier release a growth token. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
 
 **Promise.** P1, P2, P8, MEMBER-4. The manual says to stop and empty the admitted nodes, and
 [the fix](new-restored-founder-fences-member.md) expects that the emptied founder fences any that remain.

@@ -3,7 +3,7 @@
 Found by an independent tester, a model, at 54498766. It comes from the fix of [handlers/05](handlers-05-catch-sees-decoded-event.md), whose
 documented cost is for lost tasks. Here nothing fails. ea95f00 does not have it, and a build from before ad26115c does.
 
-Status: fixed, except for a closing worker of an earlier SDK
+Status: fixed. From 0.4.0, nodes refuse the programs of 0.1.0 and 0.2.0. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0. Promises: LIMIT-4, STEP-8 and STEP-3.
 
-Status: fixed, except for workers of earlier SDKs
+Status: fixed. From 0.4.0, nodes refuse the programs of 0.1.0 and 0.2.0. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: fixed, except for the cases at the end
+Status: fixed. For the cases at the end, a backup of 0.1.0 needs `--accept-new-keys`, and its workers are [refused](../old-binaries.md).
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d0a03e6.
 
-Status: open
+Status: fixed. From 0.4.0, `restore` refuses such a backup without its settings. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
 
 ## Promise
 

@@ -1,5 +1,7 @@
 # A fork of copies of different ages silently lost transfers between runs
 
+Status: fixed. From 0.4.0, copies from before version 3 need `--accept-data-loss`. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
+
 Found by an independent tester, a model, on ea95f00.
 
 **Symptom.** The last of four nodes was copied after 60 transfers. In the fork, 11 senders had completed and their receivers had no event.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: UPGRADE-1.
 
-Status: fixed, except for a re-send to two runs while a node runs 0.1.0
+Status: fixed. From 0.4.0, nodes refuse the programs of 0.1.0 and 0.2.0. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
 
 ## How it showed
 

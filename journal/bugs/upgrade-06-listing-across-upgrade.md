@@ -1,5 +1,7 @@
 # A listing across the upgrade omitted or repeated runs
 
+Status: fixed. From 0.4.0, nodes refuse the programs of 0.1.0 and 0.2.0. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
+
 Found by an independent tester, a model. Promise: READ-2, READ-3.
 
 **How it showed.** Of 100 listings that began on 0.1.0 and continued after the upgrade, 7 omitted a run and 4 repeated one.

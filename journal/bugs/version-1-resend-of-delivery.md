@@ -1,5 +1,7 @@
 # While a node runs 0.1.0, a dead letter from another run cannot be re-sent under its reference ID
 
+Status: fixed. From 0.4.0, nodes refuse the programs of 0.1.0 and 0.2.0. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
+
 Found by an independent tester, a model, from reading. Status: fixed, except for a request to a node of 0.1.0
 
 **How it showed.** In a unit test, `CommandValidator` refuses the send of `Version1Resend`. Nothing is stored.

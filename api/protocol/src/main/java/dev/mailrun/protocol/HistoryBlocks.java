@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Encodes and decodes {@link HistoryBlock}s, and measures the pages that contain them. */
 public final class HistoryBlocks {
@@ -79,17 +78,6 @@ public final class HistoryBlocks {
       }
     }
     return page;
-  }
-
-  /** Returns {@code page} with each uncompressed block replaced by its entries. */
-  public static List<HistoryEntry> expandPlainBlocks(List<HistoryEntry> page) {
-    return page.stream()
-        .flatMap(
-            element ->
-                element.getBlock().hasPlainContent()
-                    ? decodeBlock(element.getBlock()).stream()
-                    : Stream.of(element))
-        .toList();
   }
 
   /** Replaces the blocks of {@code task} by their entries. */

@@ -30,8 +30,7 @@ public final class ReadHistoryHandler implements RunQueryHandler {
     result
         .setRun(
             RunQueries.describeRun(run, request.getIncludePayloads() && fromPosition == 0, context))
-        .addAllHistory(
-            request.getAcceptsPlainBlocks() ? page : HistoryBlocks.expandPlainBlocks(page))
+        .addAllHistory(page)
         .setHasMore(fromPosition + HistoryBlocks.expand(page).size() < run.history.getLength());
   }
 }

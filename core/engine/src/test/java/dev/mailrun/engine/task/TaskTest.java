@@ -36,7 +36,6 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TaskTest extends EngineTestBase {
   @Test
@@ -206,19 +205,6 @@ class TaskTest extends EngineTestBase {
     assertThat(result.getRunStatus()).isEqualTo(RUN_STATUS_PARKED);
     assertThat(run.getLastWait().getResolution()).isEqualTo(WAIT_RESOLUTION_TIMEOUT);
     assertThat(run.complete().getRunStatus()).isEqualTo(RUN_STATUS_COMPLETED);
-  }
-
-  @Test
-  @ExpectedToFail("An earlier SDK does not mark the first commit of a round as partial")
-  void parallelResultsOfAnEarlierSdkAreRecordedAtTheQuota() {
-    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(100));
-
-    // With a third result of this size, an earlier SDK splits the round after these two.
-    String output = "x".repeat(700_000);
-    CommandResult result =
-        run.commit(createCommit(createStep("first", output), createStep("second", output)));
-
-    assertThat(result.getTaskContinues()).isTrue();
   }
 
   @Test
