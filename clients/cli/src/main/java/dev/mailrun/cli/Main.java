@@ -14,6 +14,7 @@ import dev.mailrun.cli.client.RunActionCommand;
 import dev.mailrun.cli.client.SendCommand;
 import dev.mailrun.cli.client.StartCommand;
 import dev.mailrun.cli.client.TimeoutsCommand;
+import dev.mailrun.cli.client.VersionsCommand;
 import dev.mailrun.cli.common.CommandException;
 import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.cli.common.Parsers;
@@ -67,6 +68,7 @@ public final class Main {
           new Subcommand("terminate", RunActionCommand.Terminate.class),
           new Subcommand("resume", ResumeCommand.class),
           new Subcommand("timeouts", TimeoutsCommand.class),
+          new Subcommand("versions", VersionsCommand.class),
           new Subcommand("list", ListCommand.class),
           new Subcommand("dead-letters", DeadLettersCommand.class),
           new Subcommand("cluster", ClusterCommand.class),

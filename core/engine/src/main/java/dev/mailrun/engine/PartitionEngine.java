@@ -2,6 +2,7 @@ package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.build.BuildLedger;
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunCache;
 import dev.mailrun.engine.cache.RunHandle;
@@ -111,6 +112,11 @@ public final class PartitionEngine {
     return state.getBuilds();
   }
 
+  /** Returns the builds that the restored backup names, until the restored state ends. */
+  public LastBuilds getSourceBuilds() {
+    return state.getRestore().getSourceBuilds();
+  }
+
   /** Returns a log time that is not after any dispatch since the run last suspended. */
   public long getRunnableSince(RunHandle handle) {
     return RunnableTime.getRunnableSince(Objects.requireNonNull(handle.getRun()).record);
@@ -143,7 +149,7 @@ public final class PartitionEngine {
 
   /** Returns the exporter for the rows that are stored now. */
   public BackupExporter createBackupExporter() {
-    return new BackupExporter(state.getContext(), state.getBuilds());
+    return new BackupExporter(state.getContext(), state.getBuilds(), getSourceBuilds());
   }
 
   public long getLogTime() {

@@ -86,6 +86,7 @@ final class PartitionState implements CommandTarget {
     } else {
       switchVersion(batch, policy);
     }
+    restore.recordPolicy(policy);
     builds.recordEntry(batch, context.clock().getIndexTime(), restore.isInProgress());
     if (startedRunCount == 0 && !restore.hasBegun() && context.rules().tracksSweep()) {
       sweptEndSlot = Slots.COUNT;

@@ -3,6 +3,7 @@ package dev.mailrun.engine;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.PartitionPolicy;
+import java.util.Map;
 
 /** Derives the policy of partitions from the cluster map, and orders policies by age. */
 public final class Policies {
@@ -30,6 +31,8 @@ public final class Policies {
         .setTimeoutsHeld(settings.getTimeoutsHeld())
         .setAwaitingRestore(settings.getAwaitingRestore())
         .setForkAcceptsDataLoss(settings.getForkAcceptsDataLoss())
+        .setRestored(settings.getRestored())
+        .putAllChosenVersions(settings.getRestored() ? settings.getChosenVersionsMap() : Map.of())
         .build();
   }
 

@@ -184,7 +184,10 @@ public final class TestPartition {
 
   /** Loads the rows of a backup of {@code backupVersion}, and leaves the timeouts held. */
   public void restoreRows(List<RunRow> rows, int backupVersion) {
-    setPolicy(engine.getPolicy().toBuilder().setTimeoutsHeld(true));
+    setPolicy(
+        engine.getPolicy().toBuilder()
+            .setTimeoutsHeld(true)
+            .setRestored(engine.getPolicy().getStateMachineVersion() >= 4));
     var step = RestoreStep.newBuilder().setBackupId("b1").setStateMachineVersion(backupVersion);
     applyRestoreStep("any", step.setAction(RestoreAction.RESTORE_ACTION_BEGIN));
     for (RunRow row : rows) {

@@ -64,6 +64,7 @@ enum Scenario {
   REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   RESTORE(RestoreScenario::run),
+  RESTORED_VERSIONS(RestoredVersionScenario::run),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
   FORMAT_SWEEP(simulation -> FormatSweepScenario.run(simulation, 1)),
   VERSION_2_RESTORE(simulation -> FormatSweepScenario.run(simulation, 2)),

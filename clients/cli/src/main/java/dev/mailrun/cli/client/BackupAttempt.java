@@ -2,6 +2,7 @@ package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,13 +71,17 @@ final class BackupAttempt {
     callLeaders(ApiRequest.of("POST", "v1", "backups", backupId, "snapshot"));
     List<JsonNode> confirmed =
         callLeaders(ApiRequest.of("POST", "v1", "backups", backupId, "confirm"));
-    return ApiClient.createObject()
-        .put("backupId", backupId)
-        .put("clusterId", cluster.path("clusterId").asText())
-        .put("stateMachineVersion", cluster.path("stateMachineVersion").asInt())
-        .put("windowStart", getTimes(opened).getFirst())
-        .put("windowEnd", getTimes(confirmed).getLast())
-        .set("settings", cluster.get("settings"));
+    ObjectNode manifest =
+        ApiClient.createObject()
+            .put("backupId", backupId)
+            .put("clusterId", cluster.path("clusterId").asText())
+            .put("stateMachineVersion", cluster.path("stateMachineVersion").asInt())
+            .put("windowStart", getTimes(opened).getFirst())
+            .put("windowEnd", getTimes(confirmed).getLast())
+            .set("settings", cluster.get("settings"));
+    BuildsJson.writeBuilds(
+        manifest, LastBuilds.selectLast(confirmed.stream().flatMap(BuildsJson::readBuilds)));
+    return manifest;
   }
 
   /** A node that an earlier attempt could not reach at its end still has that session. */

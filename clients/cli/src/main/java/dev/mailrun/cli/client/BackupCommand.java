@@ -2,6 +2,7 @@ package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.common.CommandException;
+import dev.mailrun.protocol.SourceBuild;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -22,7 +24,14 @@ public final class BackupCommand extends ClientCommand {
           .addField("Source cluster", "clusterId")
           .addField("Runs", "runCount")
           .addTime("Window start", "windowStart")
-          .addTime("Window end", "windowEnd");
+          .addTime("Window end", "windowEnd")
+          .add(
+              "Last builds",
+              manifest ->
+                  BuildsJson.readBuilds(manifest)
+                      .map(SourceBuild::getBuildId)
+                      .distinct()
+                      .collect(Collectors.joining(", ")));
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 

@@ -22,6 +22,9 @@ final class ClusterText {
             row ->
                 row.path("timeoutsHeld").asBoolean() ? "held; see 'mailrun timeouts release'" : "")
         .add("Time", ClusterText::formatTime)
+        .add(
+            "Versions",
+            row -> row.path("restored").asBoolean() ? "restored; see 'mailrun versions list'" : "")
         .addField("Replication factor", "replicationFactor")
         .add("Controller nodes", row -> Columns.formatValue(row.at("/controller/replicaNodeIds")))
         .add(

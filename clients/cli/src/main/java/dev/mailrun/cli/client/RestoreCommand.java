@@ -2,7 +2,9 @@ package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.SourceBuilds;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ public final class RestoreCommand extends ClientCommand {
   /** The rows of this many chunks are fewer than the commands that one node admits. */
   private static final int CONCURRENT_UPLOADS = 3;
 
+  private static final int MIN_STATE_MACHINE_VERSION = 4;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -31,7 +34,10 @@ public final class RestoreCommand extends ClientCommand {
       The backup has been restored. A restore holds all timeouts. To end the hold:
         1. Have senders repeat what they sent since the start of the backup's window.
         2. Review the runs that would time out: mailrun list --overdue
-        3. mailrun timeouts release --cluster""";
+        3. mailrun timeouts release --cluster
+      On another build than the backup's last, a restored run may park at getVersion:
+        1. Choose the version that ran after the backup: mailrun versions set CHANGE VERSION
+        2. Once the runs have caught up with the old cluster: mailrun versions end""";
 
   @Parameters(paramLabel = "FILE", description = "A file that 'mailrun backup' wrote.")
   private Path file = Path.of("");
@@ -55,10 +61,11 @@ public final class RestoreCommand extends ClientCommand {
     }
     JsonNode backupSettings = selectBackupSettings(manifest);
     JsonNode cluster = callWithRetry(client, ApiRequest.of("GET", "v1", "cluster"));
-    if (!cluster.has("settings")) {
+    if (!cluster.has("settings")
+        || cluster.path("stateMachineVersion").asInt() < MIN_STATE_MACHINE_VERSION) {
       throw new ApiException(
           "failed_precondition",
-          "The cluster cannot hold the timeouts of restored runs until every node is upgraded");
+          "The cluster cannot hold the timeouts and versions of restored runs until every node is upgraded");
     }
     // The settings are raised before any partition finishes, and are the operator's afterwards.
     if (!beginRestore(client, manifest)) {
@@ -154,6 +161,7 @@ public final class RestoreCommand extends ClientCommand {
   private static boolean changePartitions(ApiClient client, JsonNode manifest, String action)
       throws IOException, InterruptedException {
     String backupId = manifest.path("backupId").asText();
+    byte[] body = action.equals("finish") ? encodeBuilds(manifest) : new byte[0];
     int slot = 0;
     boolean finished = false;
     while (slot < Slots.COUNT) {
@@ -161,11 +169,18 @@ public final class RestoreCommand extends ClientCommand {
           ApiRequest.of("POST", "v1", "restores", backupId, "slots", slot, action)
               .withParameter("backupTime", manifest.path("windowEnd"))
               .withParameter("stateMachineVersion", manifest.path("stateMachineVersion"));
-      JsonNode step = callWithRetry(client, request);
+      JsonNode step = callWithRetry(client, request.withBody("application/x-protobuf", body));
       slot = step.required("endSlot").asInt();
       finished |= step.path("finished").asBoolean();
     }
     return finished;
+  }
+
+  /** Without its builds, a backup is restored like one that names none. */
+  private static byte[] encodeBuilds(JsonNode manifest) {
+    SourceBuilds builds =
+        SourceBuilds.newBuilder().addAllBuilds(BuildsJson.readBuilds(manifest).toList()).build();
+    return builds.getSerializedSize() <= LastBuilds.MAX_BYTES ? builds.toByteArray() : new byte[0];
   }
 
   /** Returns the number of chunks that this caller has uploaded. */

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public class BuildLedger {
   public static final int MAX_INACTIVE_BUILDS = 64;
 
-  /** Bounds the total length of the change IDs in one exported record. */
-  private static final int MAX_EXPORTED_CHANGE_ID_LENGTH = 2_048;
+  /** Bounds the lost builds in one exported record. */
+  private static final int MAX_EXPORTED_BYTES = 2_048;
 
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
 
@@ -119,8 +119,15 @@ public class BuildLedger {
   public void update(BuildRecord record) {
     updateCount++;
     remove(record);
-    if (record.getActive() || record.getTaskLostAt() > unknownUntil) {
-      getRecords(record.getWorkflow()).add(record);
+    if (record.getActive()
+        || record.getTaskLostAt() > unknownUntil
+        || record.getDeactivatedAt() != 0) {
+      // A build that lost no task is kept only while it is among the last, which a backup names.
+      long departureTime = record.getActive() ? Long.MAX_VALUE : record.getDeactivatedAt();
+      List<BuildRecord> records = getRecords(record.getWorkflow());
+      records.removeIf(
+          other -> isKeptOnlyAsLast(other) && other.getDeactivatedAt() < departureTime);
+      records.add(record);
     }
     if (record.getProtocolVersion() < 2) {
       protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
@@ -130,15 +137,23 @@ public class BuildLedger {
     if (!record.getActive()) {
       listRecords().stream()
           .filter(other -> !other.getActive())
-          .sorted(Comparator.comparingLong(BuildRecord::getTaskLostAt).reversed())
+          .sorted(Comparator.comparingLong(BuildLedger::getLastUseTime).reversed())
           .skip(MAX_INACTIVE_BUILDS)
           .forEach(this::evictRecord);
     }
   }
 
+  private boolean isKeptOnlyAsLast(BuildRecord record) {
+    return record.getDeactivatedAt() != 0 && record.getTaskLostAt() <= unknownUntil;
+  }
+
+  private static long getLastUseTime(BuildRecord record) {
+    return Math.max(record.getTaskLostAt(), record.getDeactivatedAt());
+  }
+
   protected void evictRecord(BuildRecord oldest) {
+    isUnknownOnlyByRestore &= isKeptOnlyAsLast(oldest);
     markUnknownUntil(oldest.getTaskLostAt());
-    isUnknownOnlyByRestore = false;
     remove(oldest);
   }
 
@@ -182,10 +197,7 @@ public class BuildLedger {
     if (earlierBuilds == null || hasUnknownBuilds(runnableSince)) {
       return earlierBuilds;
     }
-    List<BuildRecord> laterBuilds =
-        streamRecords(current.getWorkflow())
-            .filter(build -> build.getTaskLostAt() >= runnableSince && !isSameBuild(build, current))
-            .toList();
+    List<BuildRecord> laterBuilds = listLostBuilds(current, runnableSince);
     List<BuildRecord> backupBuilds = record.getBackupBuilds().getBuildsList();
     List<BuildRecord> otherBuilds =
         Stream.concat(backupBuilds.stream(), laterBuilds.stream())
@@ -201,6 +213,15 @@ public class BuildLedger {
         .addAllChangeIds(listCommonChangeIds(record, laterBuilds))
         .setAllowsDecodeError(record.getDecodeFailureBuildsList().containsAll(otherBuilds))
         .build();
+  }
+
+  /** Returns the builds other than {@code current} that lost a task; an empty record if unknown. */
+  List<BuildRecord> listLostBuilds(BuildRecord current, long runnableSince) {
+    return hasUnknownBuilds(runnableSince)
+        ? List.of(BuildRecord.getDefaultInstance())
+        : streamRecords(current.getWorkflow())
+            .filter(build -> build.getTaskLostAt() >= runnableSince && !isSameBuild(build, current))
+            .toList();
   }
 
   /** Stores the builds that may have a task of a run, because a backup lacks the ledger. */
@@ -223,19 +244,30 @@ public class BuildLedger {
         .distinct()
         .limit(2)
         .forEach(exported::addBuilds);
-    int totalLength = 0;
-    for (String changeId : listCommonChangeIds(record, builds)) {
-      totalLength += changeId.length();
-      if (totalLength > MAX_EXPORTED_CHANGE_ID_LENGTH) {
-        break;
-      }
-      exported.addChangeIds(changeId);
-    }
+    exportChanges(record, builds, exported);
     record.setBackupBuilds(exported);
   }
 
+  /** Adds to {@code exported} what decides the versions of a run that {@code builds} may have. */
+  protected void exportChanges(
+      RunRecord.Builder record, List<BuildRecord> builds, BackupBuilds.Builder exported) {
+    for (BuildRecord build : builds) {
+      if (!build.getActive()) {
+        exported
+            .addLostBuildsBuilder()
+            .setBuildId(build.getBuildId())
+            .addAllChangeIds(build.getChangeIdsList());
+      }
+    }
+    if (exported.build().getSerializedSize() > MAX_EXPORTED_BYTES) {
+      exported.clearLostBuilds();
+      record.getRestoredBuilder().setEarlierBuildId("");
+    }
+  }
+
   /** Returns the changes that {@code builds} have, and the builds before this ledger's records. */
-  private List<String> listCommonChangeIds(RunRecord.Builder record, List<BuildRecord> builds) {
+  protected final List<String> listCommonChangeIds(
+      RunRecord.Builder record, List<BuildRecord> builds) {
     Stream<List<String>> changeIdsByBuild = builds.stream().map(BuildRecord::getChangeIdsList);
     return intersectChangeIds(
         RunnableTime.getRunnableSince(record) > unknownUntil
@@ -244,7 +276,7 @@ public class BuildLedger {
                 changeIdsByBuild, Stream.of(record.getBackupBuilds().getChangeIdsList())));
   }
 
-  private static List<String> intersectChangeIds(Stream<List<String>> changeIdsByBuild) {
+  static List<String> intersectChangeIds(Stream<List<String>> changeIdsByBuild) {
     return changeIdsByBuild
         .reduce((common, changeIds) -> common.stream().filter(changeIds::contains).toList())
         .orElse(List.of());

@@ -10,6 +10,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
+import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.Addressee;
@@ -115,6 +116,7 @@ public final class Resends {
               Identifiers.deriveInstanceId(
                   instanceId, request.getTargetRunId(), -request.getSequence()));
       KeySchemes.setInheritedScheme(send.getStartBuilder(), run, context);
+      RestoredVersions.addOrigin(send.getStartBuilder(), run.record, context.policy());
     }
     return Command.newBuilder().setRunId(request.getTargetRunId()).setSend(send).build();
   }

@@ -46,6 +46,9 @@ public final class Lifecycle {
     if (start.hasParentGeneration() && start.getInstanceId() != 0) {
       run.record.setParentGeneration(start.getParentGeneration());
     }
+    if (start.hasRestored() && start.getInstanceId() != 0) {
+      run.record.setRestored(start.getRestored());
+    }
     if (start.hasInput()) {
       run.record.setInput(run.payloads.store(start.getInput()));
     }

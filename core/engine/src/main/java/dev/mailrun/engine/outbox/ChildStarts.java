@@ -2,6 +2,7 @@ package dev.mailrun.engine.outbox;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 
+import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
@@ -130,6 +131,7 @@ final class ChildStarts {
     }
     context.deliveries().addressChildStart(start, getStamp(run, child));
     KeySchemes.setInheritedScheme(start, run, context);
+    RestoredVersions.addOrigin(start, run.record, context.policy());
     return Command.newBuilder().setRunId(child.getRunId()).setStart(start).build();
   }
 }

@@ -6,6 +6,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
+import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.Resends;
@@ -291,6 +292,7 @@ public final class Outbox {
                 Identifiers.deriveInstanceId(run.record.getInstanceId(), getFollowUpRunId(run), 0));
       }
       KeySchemes.setInheritedScheme(send.getStartBuilder(), run, context);
+      RestoredVersions.addOrigin(send.getStartBuilder(), run.record, context.policy());
       if (run.record.hasInput()) {
         send.getStartBuilder().setInput(run.payloads.load(run.record.getInput()));
       }

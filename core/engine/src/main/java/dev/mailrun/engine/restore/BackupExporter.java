@@ -2,6 +2,8 @@ package dev.mailrun.engine.restore;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.build.BuildLedger;
+import dev.mailrun.engine.build.LastBuilds;
+import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.RecordCodec;
@@ -15,8 +17,10 @@ import dev.mailrun.protocol.RunRow;
 public final class BackupExporter {
   private final LogContext context;
   private final BuildLedger builds;
+  private final LastBuilds sourceBuilds;
 
-  public BackupExporter(LogContext context, BuildLedger builds) {
+  public BackupExporter(LogContext context, BuildLedger builds, LastBuilds sourceBuilds) {
+    this.sourceBuilds = sourceBuilds;
     this.context = context;
     this.builds = builds.createCopy();
   }
@@ -27,6 +31,7 @@ public final class BackupExporter {
     for (RunRow.Builder row : exported.getRowsBuilderList()) {
       if (row.getItemKind() == 0) {
         RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
+        RestoredVersions.exportRecord(record, sourceBuilds, context.policy());
         builds.exportRecord(record);
         context.upgrader().exportRecord(record, context.clock());
         context.clock().exportRecord(record);

@@ -7,12 +7,15 @@ import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_NONE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
+import dev.mailrun.engine.build.LastBuilds;
+import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.cache.RunCache;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.RestorePhase;
 import dev.mailrun.engine.format.RestoreProgress;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.record.Run;
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Events that were accepted after the backup are missing, so no timeout may fire before their
  * senders have repeated them. The controller holds the cluster's timeouts when a leader reports
  * that it is loading, and FINISH is refused until that hold is in the partition's log. The same
- * change of the settings ends {@code awaiting_restore}.
+ * change of the settings ends {@code awaiting_restore}, and begins the state in which {@link
+ * RestoredVersions} applies.
  */
 public class Restore {
   public static final CommandResult IN_PROGRESS =
@@ -49,6 +53,7 @@ public class Restore {
   private final CommandResult success;
   private RestorePhase phase;
   private String backupId;
+  private LastBuilds sourceBuilds;
 
   public Restore(SlotRange slots, RunCache cache, PartitionMetadata stored) {
     RestoreProgress progress = stored.getRestore();
@@ -56,6 +61,7 @@ public class Restore {
     this.success = RunResults.OK.toBuilder().setEndSlot(slots.endSlot()).build();
     this.phase = progress.getPhase();
     this.backupId = progress.getBackupId();
+    this.sourceBuilds = new LastBuilds(progress.getSourceBuilds());
   }
 
   /** Returns whether {@code step} can be applied to {@code runId} without an exception. */
@@ -85,7 +91,22 @@ public class Restore {
   }
 
   public void writeTo(PartitionMetadata.Builder metadata) {
-    metadata.setRestore(RestoreProgress.newBuilder().setPhase(phase).setBackupId(backupId));
+    var progress = RestoreProgress.newBuilder().setPhase(phase).setBackupId(backupId);
+    if (!sourceBuilds.isEmpty()) {
+      progress.setSourceBuilds(sourceBuilds.toMessage());
+    }
+    metadata.setRestore(progress);
+  }
+
+  /** Returns the builds that the restored backup names, until the restored state ends. */
+  public LastBuilds getSourceBuilds() {
+    return sourceBuilds;
+  }
+
+  public void recordPolicy(PartitionPolicy policy) {
+    if (!policy.getRestored()) {
+      sourceBuilds = LastBuilds.NONE;
+    }
   }
 
   public CommandResult applyStep(
@@ -105,6 +126,7 @@ public class Restore {
         return HOLD_PENDING;
       }
       phase = RESTORE_PHASE_FINISHED;
+      sourceBuilds = new LastBuilds(step.getSourceBuilds());
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_ABORT
         && phase == RESTORE_PHASE_BEGUN) {
       phase = RESTORE_PHASE_NONE;
@@ -118,7 +140,11 @@ public class Restore {
   }
 
   protected boolean mayFinish(PartitionPolicy policy) {
-    return policy.getTimeoutsHeld() && !policy.getAwaitingRestore();
+    return policy.getTimeoutsHeld() && !policy.getAwaitingRestore() && policy.getRestored();
+  }
+
+  protected void markRestored(RunRecord.Builder record) {
+    record.setRestored(record.getRestored());
   }
 
   private CommandResult applyStepOfNewBackup(
@@ -164,6 +190,7 @@ public class Restore {
     if (kind == null) {
       Run run = cache.decodeRun(handle, value);
       context.clock().importRecord(run.record);
+      markRestored(run.record);
       handle.update(run);
     } else {
       cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);

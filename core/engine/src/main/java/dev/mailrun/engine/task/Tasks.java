@@ -138,6 +138,11 @@ public final class Tasks {
       Parking.clearFailures(run);
       run.record.clearLastOutcomeUncommitted().clearDecodeFailureBuilds();
     }
+    // A task that was lost before the backup cannot have passed a later entry than its own step.
+    if (run.record.getBackupBuildsOrBuilder().getLostBuildsCount() > 0
+        && !commit.getEntriesList().stream().allMatch(HistoryEntry::hasMarker)) {
+      run.record.getBackupBuildsBuilder().clearLostBuilds();
+    }
     updateAttributes(run, commit);
     DeadLetters.preloadUndecodablePayloads(run, commit);
     boolean lastEntryResolved = false;

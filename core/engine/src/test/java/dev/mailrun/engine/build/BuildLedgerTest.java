@@ -9,9 +9,11 @@ import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.SourceBuild;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BuildLedgerTest {
   private final BuildLedger ledger =
@@ -52,41 +54,27 @@ class BuildLedgerTest {
   }
 
   @Test
-  @ExpectedToFail("A backup does not name a build that has stopped without losing a task")
-  void restoredRunHasNoEarlierBuildsIfTheOnlyBuildWasInactive() {
-    assertThat(findEarlierBuildsAfterRestore(false, "current")).isNull();
+  void backupNamesTheActiveBuildsOrElseTheLastToLeave() {
+    var other = new BuildLedger(PartitionMetadata.getDefaultInstance());
+    ledger.update(createBuild("first", 0).setDeactivatedAt(100).putVersions("a", 1).build());
+    ledger.update(createBuild("second", 0).setDeactivatedAt(200).putVersions("b", 2).build());
+    other.update(createBuild("first", 50).setDeactivatedAt(150).build());
+    other.update(createBuild("second", 0).setDeactivatedAt(190).putVersions("c", 3).build());
+
+    assertThat(ledger.listRecords()).map(BuildRecord::getBuildId).containsExactly("second");
+    assertThat(listLastBuilds(other))
+        .map(build -> Map.entry(build.getBuildId(), build.getVersionsMap()))
+        .containsExactly(Map.entry("second", Map.of("b", 2, "c", 3)));
+
+    other.update(createBuild("third", 0).setActive(true).build());
+    ledger.update(createBuild("fourth", 0).setActive(true).build());
+    assertThat(listLastBuilds(other))
+        .map(SourceBuild::getBuildId)
+        .containsExactly("fourth", "third");
   }
 
-  @Test
-  void restoredRunListsTheChangesThatAllBuildsOfTheBackupHave() {
-    assertThat(findEarlierBuildsAfterRestore(true, "first").getChangeIdsList())
-        .containsExactlyInAnyOrder("common", "first-change");
-    assertThat(findEarlierBuildsAfterRestore(true, "first", "second", "third").getChangeIdsList())
-        .containsExactly("common");
-    assertThat(findEarlierBuildsAfterRestore(false, "first").getChangeIdsList()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/new-rollback-after-backup-switches-branch.md")
-  void restoredRunHasTheEarlierBuildsOfItsSourceAfterARollback() {
-    var source = new TestPartition(InlineLimits.DEFAULT);
-    source.startRun("run");
-    BuildRecord current = createBuild("current", 0).setWorkflow("shipment").setActive(true).build();
-    source.engine.beginBatch(CommandBatch.newBuilder().addBuilds(current).build());
-    var target = new TestPartition(InlineLimits.DEFAULT);
-    target.restoreRows(source.exportRows(), PartitionEngine.STATE_MACHINE_VERSION);
-    source
-        .engine
-        .getBuilds()
-        .update(createBuild("old", source.now + 1_000).setWorkflow("shipment").build());
-
-    assertThat(List.of(source, target))
-        .map(
-            partition ->
-                partition.callPinned(
-                    "run",
-                    run -> partition.engine.getBuilds().findEarlierBuilds(current, run) != null))
-        .containsExactly(true, true);
+  private List<SourceBuild> listLastBuilds(BuildLedger other) {
+    return LastBuilds.selectLast(Stream.of(ledger, other).flatMap(LastBuilds::streamCandidates));
   }
 
   private static EarlierBuilds findEarlierBuildsAfterRestore(boolean isActive, String... buildIds) {
@@ -94,7 +82,6 @@ class BuildLedgerTest {
     source.startRun("run");
     BuildRecord.Builder build = createBuild("", 0).setWorkflow("shipment").setActive(isActive);
     for (String buildId : buildIds) {
-      build.clearChangeIds().addChangeIds("common").addChangeIds(buildId + "-change");
       source.engine.beginBatch(
           CommandBatch.newBuilder().addBuilds(build.setBuildId(buildId)).build());
     }

@@ -24,6 +24,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.RestoredRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SendEvent;
@@ -43,7 +44,8 @@ final class RestoreTest {
   @BeforeEach
   void createRuns() {
     target.restartsBeforeCommands = true;
-    target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true));
+    target.setPolicy(
+        PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true).setRestored(true));
     TestRun waiting = source.startRun("waiting/ü");
     waiting.openWait(createWait("payment").setDeadline(source.now + 1000));
     for (int index = 0; index < RunRowReader.MAX_CHUNK_ROWS; index++) {
@@ -64,7 +66,19 @@ final class RestoreTest {
     assertThat(applyAction(RESTORE_ACTION_BEGIN)).isEqualTo(RESULT_CODE_OK);
     rows.forEach(this::loadRow);
     assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_OK);
+    rows.stream().map(RunRow::getRunId).distinct().forEach(this::markRestoredInSource);
+    source.writeCheckpoint();
     assertThat(target.store.dumpContents()).isEqualTo(source.store.dumpContents());
+  }
+
+  private void markRestoredInSource(String runId) {
+    source.callPinned(
+        runId,
+        handle -> {
+          handle.getRun().record.setRestored(RestoredRun.getDefaultInstance());
+          handle.update(handle.getRun());
+          return handle;
+        });
   }
 
   @Test
@@ -112,7 +126,12 @@ final class RestoreTest {
     readRows().forEach(this::loadRow);
 
     assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_UNAVAILABLE);
+    target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRestored(true));
+    assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_UNAVAILABLE);
     target.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true));
+    assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_UNAVAILABLE);
+    target.setPolicy(
+        PartitionEngine.DEFAULT_POLICY.toBuilder().setTimeoutsHeld(true).setRestored(true));
     assertThat(applyAction(RESTORE_ACTION_FINISH)).isEqualTo(RESULT_CODE_OK);
 
     assertThat(sendPayment()).isEqualTo(RESULT_CODE_ACCEPTED);

@@ -38,16 +38,20 @@ public final class EarlierVersions implements Migration {
 
   @Override
   public Restore openRestore(SlotRange slots, RunCache cache, PartitionMetadata stored) {
-    return getVersion(stored) <= 2
-        ? new Version2Restore(slots, cache, stored)
-        : Migration.super.openRestore(slots, cache, stored);
+    return switch (getVersion(stored)) {
+      case 1, 2 -> new Version2Restore(slots, cache, stored);
+      case 3 -> new Version3Restore(slots, cache, stored);
+      default -> Migration.super.openRestore(slots, cache, stored);
+    };
   }
 
   @Override
   public BuildLedger openBuilds(PartitionMetadata stored) {
-    return getVersion(stored) <= 2
-        ? new Version2BuildLedger(stored)
-        : Migration.super.openBuilds(stored);
+    return switch (getVersion(stored)) {
+      case 1, 2 -> new Version2BuildLedger(stored);
+      case 3 -> new Version3BuildLedger(stored);
+      default -> Migration.super.openBuilds(stored);
+    };
   }
 
   @Override

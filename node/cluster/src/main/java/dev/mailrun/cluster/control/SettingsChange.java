@@ -24,6 +24,9 @@ final class SettingsChange {
   /** Long enough for an election and the report of the new leader. */
   private static final long APPLY_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
+  /** Each task of a restored run has the chosen versions. */
+  private static final int MAX_SETTINGS_BYTES = 32 << 10;
+
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final AdminRequest STATUS =
       AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build();
@@ -78,6 +81,18 @@ final class SettingsChange {
     if (changes.getTimeEpoch() != 0
         && changes.getTimeEpoch() <= status.getSettings().getTimeEpoch()) {
       reportError(AdminError.Code.UNAVAILABLE, "Another command has just corrected time");
+      return;
+    }
+    if (changes.getChosenVersionsCount() > 0 && !merged.getRestored()) {
+      reportError(
+          AdminError.Code.FAILED_PRECONDITION,
+          "A version can be chosen only between a restore and 'mailrun versions end'");
+      return;
+    }
+    if (merged.getSerializedSize() > MAX_SETTINGS_BYTES) {
+      reportError(
+          AdminError.Code.INVALID_ARGUMENT,
+          "The settings with their chosen versions would exceed " + MAX_SETTINGS_BYTES + " bytes");
       return;
     }
     long baseRevision = status.getSettings().getRevision();

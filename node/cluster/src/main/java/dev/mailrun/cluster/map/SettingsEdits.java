@@ -21,6 +21,8 @@ public final class SettingsEdits {
   /** Exceeds the changes by which a copied partition can be ahead of the copied map. */
   private static final long COPY_REVISION_INCREMENT = 1L << 32;
 
+  private static final int RESTORED_STATE_MACHINE_VERSION = 4;
+
   private SettingsEdits() {}
 
   /** Applies the fields that {@code changes} has, apart from its revision. */
@@ -111,8 +113,9 @@ public final class SettingsEdits {
   }
 
   /**
-   * Holds timeouts for a partition that is loading a backup. The report must be of the current
-   * revision, so that one from before an operator's release does not renew the hold.
+   * Holds timeouts and sets {@code restored} for a partition that is loading a backup. The report
+   * must be of the current revision, so that one from before an operator's release does not renew
+   * the hold.
    *
    * <p>A partition is ahead of the map only if a recovery of the controller group has lost changes.
    * The map then takes a higher revision, and keeps the partition's hold.
@@ -124,6 +127,7 @@ public final class SettingsEdits {
     long revision = settings.getRevision();
     boolean held = settings.getTimeoutsHeld();
     boolean awaitingRestore = settings.getAwaitingRestore();
+    boolean isLoading = false;
     for (GroupReport group : groups) {
       SettingsReport report = group.getSettings();
       boolean isAhead = report.getRevision() > settings.getRevision();
@@ -131,16 +135,20 @@ public final class SettingsEdits {
       if (report.getRevision() >= settings.getRevision()) {
         revision = Math.max(revision, report.getRevision());
         held |= report.getLoadingBackup() || report.getTimeoutsHeld();
+        isLoading |= report.getLoadingBackup();
       }
+    }
+    ClusterSettings.Builder changed = settings.toBuilder();
+    if (isLoading && map.getStateMachineVersion() >= RESTORED_STATE_MACHINE_VERSION) {
+      changed.setRestored(true);
     }
     return revision == settings.getRevision()
             && held == settings.getTimeoutsHeld()
             && awaitingRestore == settings.getAwaitingRestore()
+            && changed.getRestored() == settings.getRestored()
         ? map
         : replaceSettings(
-            map,
-            settings.toBuilder().setTimeoutsHeld(held).setAwaitingRestore(awaitingRestore),
-            revision + 1);
+            map, changed.setTimeoutsHeld(held).setAwaitingRestore(awaitingRestore), revision + 1);
   }
 
   private static long findMaximum(ClusterMap map, ToLongFunction<ClusterSettings> getValue) {

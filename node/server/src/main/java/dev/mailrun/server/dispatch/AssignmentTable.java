@@ -184,10 +184,13 @@ final class AssignmentTable {
     } else if (refusal != null) {
       fail(
           assignment,
-          FailureCommands.createRefusalReport(assignment.run, command, refusal.getMessage()));
+          FailureCommands.createRefusalReport(
+              assignment.run, command, "CommitRefused", refusal.getMessage()));
       callback.accept(refusal);
     } else if (!assignment.tryAcceptCommit(command.getCommit())) {
       revoke(assignment);
+      callback.accept(NodeResults.TASK_LOST);
+    } else if (command.hasCommit() && tryParkForVersion(assignment, command)) {
       callback.accept(NodeResults.TASK_LOST);
     } else if (command.hasFailTask() && recordDecline(assignment, command.getFailTask())) {
       assignment.build.onCommand(command);
@@ -205,6 +208,19 @@ final class AssignmentTable {
             callback.accept(result);
           });
     }
+  }
+
+  /** Parks a restored run whose commit has a version that is neither certain nor chosen. */
+  private boolean tryParkForVersion(Assignment assignment, Command command) {
+    String objection = assignment.build.findVersionObjection(assignment.run, command.getCommit());
+    if (objection != null) {
+      assignment.build.onCommand(command);
+      submitInPlaceOfWorker(
+          assignment,
+          FailureCommands.createRefusalReport(
+              assignment.run, command, "VersionUnknown", objection));
+    }
+    return objection != null;
   }
 
   /**
@@ -358,9 +374,20 @@ final class AssignmentTable {
   /** Takes the task from its worker, and frees the run once {@code commands} have results. */
   private void fail(Assignment assignment, List<Command> commands) {
     assignment.recordTaskLoss();
+    submitInPlaceOfWorker(assignment, commands);
+  }
+
+  /** The task counts as lost if a command before the last, which has its steps, is refused. */
+  private void submitInPlaceOfWorker(Assignment assignment, List<Command> commands) {
     transition(assignment, State.REVOKED);
     for (Command command : commands.subList(0, commands.size() - 1)) {
-      leadership.submit(command, _ -> {});
+      leadership.submit(
+          command,
+          result -> {
+            if (result.getCode() != ResultCode.RESULT_CODE_OK) {
+              assignment.recordTaskLoss();
+            }
+          });
     }
     leadership.submit(commands.getLast(), _ -> transition(assignment, State.ENDED));
   }

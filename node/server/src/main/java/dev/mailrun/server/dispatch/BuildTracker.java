@@ -1,12 +1,16 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.build.BuildLedger;
+import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
@@ -95,6 +99,10 @@ final class BuildTracker {
     if (earlierBuilds != null) {
       task.setEarlierBuilds(earlierBuilds);
     }
+    RestoredVersions restored = build.findRestoredVersions(run);
+    if (restored != null) {
+      task.putAllChosenVersions(restored.listChoices());
+    }
     return build;
   }
 
@@ -140,6 +148,11 @@ final class BuildTracker {
     }
   }
 
+  /** A replica of an earlier release would drop the fields that a backup names builds by. */
+  private boolean logsLastBuilds() {
+    return engine.getPolicy().getStateMachineVersion() >= 4;
+  }
+
   private boolean isApplied(long updateCount) {
     return engine.getBuilds().getUpdateCount() >= updateCount;
   }
@@ -158,7 +171,29 @@ final class BuildTracker {
     }
 
     @Nullable EarlierBuilds findEarlierBuilds(RunHandle run) {
-      return ledger.findEarlierBuilds(record, run);
+      EarlierBuilds logged = ledger.findEarlierBuilds(record, run);
+      RestoredVersions restored = findRestoredVersions(run);
+      return restored == null ? logged : restored.adjustEarlierBuilds(logged);
+    }
+
+    private @Nullable RestoredVersions findRestoredVersions(RunHandle run) {
+      RunRecord.Builder runRecord = requireNonNull(run.getRun()).record;
+      return runRecord.hasRestored()
+          ? new RestoredVersions(
+              runRecord, record, ledger, engine.getSourceBuilds(), engine.getPolicy())
+          : null;
+    }
+
+    /** Returns why a restored run may not record a version of {@code commit}, or null. */
+    @Nullable String findVersionObjection(RunHandle run, CommitTask commit) {
+      // A repeated commit records nothing.
+      RestoredVersions restored =
+          engine.getPolicy().getRestored()
+                  && run.exists()
+                  && commit.getPosition() == run.createTaskFailure().getPosition()
+              ? findRestoredVersions(run)
+              : null;
+      return restored == null ? null : restored.findObjection(commit);
     }
 
     private void addHolder(long instanceId) {
@@ -170,7 +205,7 @@ final class BuildTracker {
       detachedHolderIds.remove(holderId);
       boolean isNewHolder = !hasHolder(holderId);
       if (isNewHolder || !record.getActive()) {
-        BuildRecord.Builder changed = record.toBuilder().setActive(true);
+        BuildRecord.Builder changed = record.toBuilder().setActive(true).clearDeactivatedAt();
         propose(isNewHolder ? changed.addHolderIds(holderId) : changed);
         activationCount = proposedUpdateCount;
       }
@@ -200,10 +235,27 @@ final class BuildTracker {
         MarkerEntry marker = command.getCommit().getEntries(index).getMarker();
         if (marker.getKind() == MarkerKind.MARKER_KIND_VERSION
             && record.getActive()
-            && !record.getChangeIdsList().contains(marker.getName())
             && record.getSerializedSize() < MAX_RECORD_BYTES) {
-          propose(record.toBuilder().addChangeIds(marker.getName()));
+          learnChange(marker);
         }
+      }
+    }
+
+    private void learnChange(MarkerEntry marker) {
+      String changeId = marker.getName();
+      boolean isNewChange = !record.getChangeIdsList().contains(changeId);
+      // A version above 0 is the build's latest, unless an operator chose it.
+      boolean isNewVersion =
+          marker.getValue() > record.getVersionsOrDefault(changeId, 0)
+              && marker.getValue() <= Integer.MAX_VALUE
+              && !engine.getPolicy().containsChosenVersions(changeId)
+              && logsLastBuilds();
+      if (isNewChange || isNewVersion) {
+        BuildRecord.Builder changed = record.toBuilder();
+        if (isNewChange) {
+          changed.addChangeIds(changeId);
+        }
+        propose(isNewVersion ? changed.putVersions(changeId, (int) marker.getValue()) : changed);
       }
     }
 
@@ -226,7 +278,11 @@ final class BuildTracker {
       if (!deactivates) {
         removeDetachedHolders(attachedIds);
       } else if (record.getActive()) {
-        propose(record.toBuilder().setActive(false).clearHolderIds());
+        propose(
+            record.toBuilder()
+                .setActive(false)
+                .clearHolderIds()
+                .setDeactivatedAt(logsLastBuilds() ? leadership.getClusterTime() : 0));
       }
       return deactivates;
     }

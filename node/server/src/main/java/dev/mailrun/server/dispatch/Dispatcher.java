@@ -158,10 +158,7 @@ public final class Dispatcher {
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
       // The previous leader may not have finished its passes over the parked runs.
-      pool.getSessions().stream()
-          .map(worker -> worker.hello.getBuildId())
-          .distinct()
-          .forEach(buildId -> partition.retryParkedRuns(pool.workflow, buildId));
+      partition.retryParkedRunsOnEachBuild(pool);
     }
     sessions.forEach(partition.getReclaimWindow()::addWorker);
     partitionsById.put(partitionId, partition);

@@ -29,10 +29,11 @@ final class FailureCommands {
   }
 
   /**
-   * Returns the commands that park a run whose worker submitted an invalid command. They first
-   * record its step results if those are valid, so that a retry does not repeat the steps.
+   * Returns the commands that park a run in place of a command of its worker. They first record its
+   * step results if those are valid, so that a retry does not repeat the steps.
    */
-  static List<Command> createRefusalReport(RunHandle run, Command refused, String message) {
+  static List<Command> createRefusalReport(
+      RunHandle run, Command refused, String type, String message) {
     FailTask.Builder failure = run.createTaskFailure().setPark(true);
     List<HistoryEntry> entries = refused.getCommit().getEntriesList();
     int keptCount = entries.size();
@@ -59,9 +60,7 @@ final class FailureCommands {
     }
     commands.add(
         createFailure(
-            run,
-            failure,
-            Failure.newBuilder().setType("CommitRefused").setMessage(message).build()));
+            run, failure, Failure.newBuilder().setType(type).setMessage(message).build()));
     return commands;
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.server.dispatch;
 
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.server.partition.Leadership;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ final class PartitionDispatcher implements Leadership.Service {
   /** The queues that are not idle, so that a turn costs nothing for a workflow without work. */
   private final Set<WorkflowQueue> activeQueues = new LinkedHashSet<>();
 
+  private PartitionPolicy policy;
   private boolean isolated;
 
   PartitionDispatcher(
@@ -42,6 +44,7 @@ final class PartitionDispatcher implements Leadership.Service {
     this.assignments =
         new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
     this.onEnd = onEnd;
+    this.policy = leadership.getEngine().getPolicy();
   }
 
   Leadership getLeadership() {
@@ -133,12 +136,33 @@ final class PartitionDispatcher implements Leadership.Service {
       return;
     }
     builds.poll();
+    retryRunsIfVersionsChanged();
     for (WorkflowQueue queue : List.copyOf(activeQueues)) {
       queue.poll();
       if (queue.isIdle()) {
         activeQueues.remove(queue);
       }
     }
+  }
+
+  /** A chosen version, or the end of the restored state, may release any parked run. */
+  private void retryRunsIfVersionsChanged() {
+    PartitionPolicy previous = policy;
+    policy = leadership.getEngine().getPolicy();
+    if (previous.getRestored()
+        && previous.getSettingsRevision() != policy.getSettingsRevision()
+        && (!policy.getRestored()
+            || !previous.getChosenVersionsMap().equals(policy.getChosenVersionsMap()))) {
+      queuesByWorkflow.values().forEach(queue -> retryParkedRunsOnEachBuild(queue.getPool()));
+      leadership.announceUnstoredRuns();
+    }
+  }
+
+  void retryParkedRunsOnEachBuild(WorkerPool pool) {
+    pool.getSessions().stream()
+        .map(worker -> worker.hello.getBuildId())
+        .distinct()
+        .forEach(buildId -> retryParkedRuns(pool.workflow, buildId));
   }
 
   /** Returns whether tasks may be dispatched. An isolated leader may have a successor. */

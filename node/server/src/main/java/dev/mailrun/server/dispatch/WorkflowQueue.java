@@ -138,6 +138,10 @@ final class WorkflowQueue {
         queue -> startDueRun(queue, sweep));
   }
 
+  WorkerPool getPool() {
+    return pool;
+  }
+
   /** Returns the due index that has the handler work of {@code run}, if any. */
   static Table getIndex(RunHandle run) {
     return run.getDueTime(Table.PARKED) == Long.MAX_VALUE ? Table.RUNNABLE : Table.PARKED;

@@ -96,6 +96,16 @@ final class BackupRoutes {
                 element.writeNumberField("firstSlot", slots.firstSlot());
                 element.writeNumberField("endSlot", slots.endSlot());
               });
+          Json.writeList(
+              json,
+              "builds",
+              session.getLastBuilds(),
+              (element, build) -> {
+                element.writeStringField("workflow", build.getWorkflow());
+                element.writeStringField("buildId", build.getBuildId());
+                element.writeNumberField("deactivatedAt", build.getDeactivatedAt());
+                Json.writeNumbers(element, "versions", build.getVersionsMap());
+              });
         });
   }
 

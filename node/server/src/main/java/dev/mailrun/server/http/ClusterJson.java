@@ -31,6 +31,10 @@ final class ClusterJson {
     json.writeNumberField("timeEpoch", status.getSettings().getTimeEpoch());
     json.writeNumberField("timeAheadMs", status.getTimeAheadMs());
     json.writeBooleanField("awaitingTimeCorrection", status.getAwaitingTimeCorrection());
+    json.writeBooleanField("restored", status.getSettings().getRestored());
+    if (status.getSettings().getRestored()) {
+      Json.writeNumbers(json, "chosenVersions", status.getSettings().getChosenVersionsMap());
+    }
     if (SettingsEdits.isInitialized(status.getSettings())) {
       json.writeObjectFieldStart("settings");
       json.writeNumberField("runRetentionMs", status.getSettings().getRunRetentionMs());

@@ -1,12 +1,15 @@
 package dev.mailrun.server.http;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mailrun.cluster.ClusterAdmin;
 import dev.mailrun.cluster.wire.AdminError;
@@ -20,6 +23,7 @@ import dev.mailrun.cluster.wire.SetIntentRequest;
 import dev.mailrun.cluster.wire.StatusRequest;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ClusterSettings;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeIntent;
 import java.util.List;
 
@@ -39,6 +43,8 @@ final class ClusterRoutes {
         Route.of(POST, "/v1/cluster/correct-time", Permission.ADMIN, this::correctTime),
         createHoldRoute("hold", true),
         createHoldRoute("release", false),
+        Route.of(PUT, "/v1/cluster/versions/{changeId}", Permission.ADMIN, this::chooseVersion),
+        Route.of(DELETE, "/v1/cluster/versions", Permission.ADMIN, this::endRestoredState),
         createIntentRoute("drain", NodeIntent.NODE_INTENT_DRAIN),
         createIntentRoute("remove", NodeIntent.NODE_INTENT_REMOVE),
         createIntentRoute("activate", NodeIntent.NODE_INTENT_SERVE),
@@ -82,6 +88,27 @@ final class ClusterRoutes {
     execute(
         exchange,
         AdminRequest.newBuilder().setCorrectTime(CorrectTimeRequest.getDefaultInstance()));
+  }
+
+  private void chooseVersion(Exchange exchange) {
+    int version = exchange.parseJsonBody("version").getInt("version", -1);
+    if (version < 0) {
+      throw Problem.invalidArgument("The field \"version\" is required");
+    }
+    String changeId = exchange.getPathParameter("{changeId}");
+    if (changeId.isEmpty() || changeId.getBytes(UTF_8).length > Limits.MAX_NAME_BYTES) {
+      throw Problem.invalidArgument(
+          "changeId must have 1 to " + Limits.MAX_NAME_BYTES + " bytes of UTF-8");
+    }
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().getChangesBuilder().putChosenVersions(changeId, version);
+    execute(exchange, request);
+  }
+
+  private void endRestoredState(Exchange exchange) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().getChangesBuilder().setRestored(false);
+    execute(exchange, request);
   }
 
   private Route createHoldRoute(String action, boolean held) {

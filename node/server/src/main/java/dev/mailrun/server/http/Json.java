@@ -17,6 +17,7 @@ import dev.mailrun.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Streaming JSON input and output. Users' values are copied as text and never converted. */
@@ -132,5 +133,15 @@ public final class Json {
             ? jsonError.getOriginalMessage()
             : error.getMessage();
     return Problem.invalidArgument("The request body is not valid JSON: " + cause);
+  }
+
+  /** Writes an object with a number for each key of {@code numbers}. */
+  static void writeNumbers(JsonGenerator json, String field, Map<String, Integer> numbers)
+      throws IOException {
+    json.writeObjectFieldStart(field);
+    for (Map.Entry<String, Integer> entry : numbers.entrySet()) {
+      json.writeNumberField(entry.getKey(), entry.getValue());
+    }
+    json.writeEndObject();
   }
 }

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.protocol.BackupChunk;
@@ -13,6 +14,7 @@ import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.SourceBuilds;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,6 +33,7 @@ final class RestoreRoutes {
         Route.of(POST, PATH + "/chunks", Permission.ADMIN, this::loadChunk)
             .withMaxBodyBytes(RunRowReader.MAX_CHUNK_BYTES),
         Route.of(POST, PATH + "/slots/{slot}/{action}", Permission.ADMIN, this::changePartition)
+            .withMaxBodyBytes(LastBuilds.MAX_BYTES)
             .withQueryParameters("backupTime", "stateMachineVersion"));
   }
 
@@ -44,6 +47,9 @@ final class RestoreRoutes {
         createStep(exchange, parseAction(exchange.getPathParameter("{action}")))
             .setBackupTime(exchange.getQueryNumber("backupTime", 0))
             .setStateMachineVersion(Math.clamp(version, 0, Integer.MAX_VALUE));
+    if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH && exchange.getBody().length > 0) {
+      step.setSourceBuilds(parseBuilds(exchange.getBody()));
+    }
     runs.submit(
         Command.newBuilder().setRunId(Slots.findRunId((int) slot)).setRestore(step).build(),
         ResultCallbacks.onCommandSuccess(
@@ -74,6 +80,14 @@ final class RestoreRoutes {
       runs.submit(
           Command.newBuilder().setRunId(row.getRunId()).setRestore(step.setRow(row)).build(),
           callback);
+    }
+  }
+
+  private static SourceBuilds parseBuilds(byte[] body) {
+    try {
+      return SourceBuilds.parseFrom(body);
+    } catch (InvalidProtocolBufferException e) {
+      throw Problem.invalidArgument("The body is not a list of builds: " + e.getMessage());
     }
   }
 

@@ -2,10 +2,12 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.engine.restore.BackupExporter;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -52,6 +54,7 @@ public final class BackupSession {
   private StateStore.@Nullable Snapshot snapshot;
   private final ArrayDeque<Export> exports = new ArrayDeque<>();
   private long nextChunkIndex;
+  private List<SourceBuild> lastBuilds = List.of();
 
   /** Opens a session. The node's previous one must be closed. */
   public BackupSession(String backupId, Partitions partitions) {
@@ -70,6 +73,11 @@ public final class BackupSession {
 
   public List<SlotRange> getSlotRanges() {
     return slotRanges;
+  }
+
+  /** Returns the last builds of the session's partitions, once the snapshot is taken. */
+  public List<SourceBuild> getLastBuilds() {
+    return lastBuilds;
   }
 
   public boolean isClosed() {
@@ -124,6 +132,10 @@ public final class BackupSession {
               new RunRowReader(opened, List.of(slotRanges.get(index))),
               leaderships.get(index).getEngine().createBackupExporter()));
     }
+    lastBuilds =
+        LastBuilds.selectLast(
+            leaderships.stream()
+                .flatMap(leader -> LastBuilds.streamCandidates(leader.getEngine().getBuilds())));
     return endStep(State.SNAPSHOT_TAKEN);
   }
 

@@ -475,6 +475,46 @@ paths:
         "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/versions/{changeId}:
+    put:
+      operationId: chooseRestoredVersion
+      summary: Choose the version of a change for restored runs
+      x-right: admin
+      parameters:
+        - {name: changeId, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: Every partition has applied the change.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "400": {$ref: "#/components/responses/Problem"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/versions:
+    delete:
+      operationId: endRestoredState
+      summary: Let restored runs select versions like any other run
+      x-right: admin
+      responses:
+        "200":
+          description: Every partition has applied the change.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/nodes/{node}/drain:
     post:
       operationId: drainNode
@@ -638,6 +678,9 @@ paths:
           schema: {type: string, enum: [check, begin, finish, abort]}
         - {name: backupTime, in: query, schema: {type: integer}}
         - {name: stateMachineVersion, in: query, schema: {type: integer}}
+      requestBody:
+        description: With finish, the mailrun.v1.SourceBuilds of the backup.
+        content: {"application/x-protobuf": {}}
       responses:
         "200":
           description: The first slot after the partition.
@@ -867,6 +910,18 @@ components:
         slotRanges:
           type: array
           items: {$ref: "#/components/schemas/SlotRange"}
+        builds:
+          description: The last builds of each workflow, once the snapshot is taken.
+          type: array
+          items: {$ref: "#/components/schemas/Build"}
+    Build:
+      type: object
+      required: [workflow, buildId, deactivatedAt, versions]
+      properties:
+        workflow: {type: string}
+        buildId: {type: string}
+        deactivatedAt: {type: integer, description: 0 for a build that is active.}
+        versions: {type: object, additionalProperties: {type: integer}}
     SlotRange:
       type: object
       required: [firstSlot, endSlot]
@@ -1151,6 +1206,8 @@ components:
           description: The age of the oldest report of a node that is not dead.
         timeoutsHeld: {type: boolean}
         awaitingRestore: {type: boolean}
+        restored: {type: boolean, description: Restored runs record only certain or chosen versions.}
+        chosenVersions: {type: object, additionalProperties: {type: integer}}
         criticalHosts:
           type: array
           description: The hosts without which some partitions, or the controller group, lack a majority.

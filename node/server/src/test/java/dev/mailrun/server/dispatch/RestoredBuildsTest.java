@@ -88,8 +88,9 @@ class RestoredBuildsTest {
 
   private void restoreIntoNewCluster() {
     var rows = harness.exportRows();
+    var lastBuilds = harness.listLastBuilds();
     harness = new LeaderHarness();
-    harness.restoreRows(rows);
+    harness.restoreRows(rows, lastBuilds);
   }
 
   /** Attaches a worker, which receives the task and is then lost. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
@@ -22,6 +23,7 @@ import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
 import dev.mailrun.server.StubClusterClock;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 
 /** The leader of one partition on virtual time, over a log whose commits the test can delay. */
 public final class LeaderHarness implements Replica {
@@ -151,9 +154,9 @@ public final class LeaderHarness implements Replica {
   }
 
   /** Restores {@code rows} a minute later, within the current leadership. */
-  public void restoreRows(List<RunRow> rows) {
+  public void restoreRows(List<RunRow> rows, List<SourceBuild> lastBuilds) {
     catchUpClusterTime(60_000);
-    policy = policy.toBuilder().setTimeoutsHeld(true).build();
+    policy = policy.toBuilder().setTimeoutsHeld(true).setRestored(true).build();
     var step =
         RestoreStep.newBuilder()
             .setBackupId("backup")
@@ -163,7 +166,25 @@ public final class LeaderHarness implements Replica {
       applyRestoreStep(
           row.getRunId(), step.setAction(RestoreAction.RESTORE_ACTION_LOAD_ROW).setRow(row));
     }
+    step.getSourceBuildsBuilder().addAllBuilds(lastBuilds);
     applyRestoreStep("any", step.setAction(RestoreAction.RESTORE_ACTION_FINISH).clearRow());
+  }
+
+  /** Returns the builds that a backup names. */
+  public List<SourceBuild> listLastBuilds() {
+    return LastBuilds.selectLast(
+        LastBuilds.streamCandidates(getLeadership().getEngine().getBuilds()));
+  }
+
+  /** Changes the settings as the controller does, with the next revision. */
+  public void changePolicy(UnaryOperator<PartitionPolicy.Builder> change) {
+    policy =
+        change
+            .apply(policy.toBuilder())
+            .setSettingsRevision(policy.getSettingsRevision() + 1)
+            .build();
+    getLeadership().getContext().turns().requestTurn();
+    advanceMillis(50);
   }
 
   private void applyRestoreStep(String runId, RestoreStep.Builder step) {

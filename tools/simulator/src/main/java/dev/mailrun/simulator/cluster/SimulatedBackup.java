@@ -3,10 +3,12 @@ package dev.mailrun.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
@@ -53,6 +55,12 @@ public final class SimulatedBackup {
     participants.forEach(
         participant -> participant.process().execute(participant.session()::close));
     return complete ? rows : List.of();
+  }
+
+  /** Returns the builds that the manifest names, once {@link #readRows} has succeeded. */
+  public List<SourceBuild> listLastBuilds() {
+    return LastBuilds.selectLast(
+        participants.stream().flatMap(member -> member.session().getLastBuilds().stream()));
   }
 
   private void openSession(SimulatedNode node) {

@@ -2,6 +2,7 @@ package dev.mailrun.simulator.workload;
 
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
@@ -16,6 +17,7 @@ import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.Violation;
@@ -87,11 +89,18 @@ public final class Operator {
 
   /** Restores the {@code rows} of a backup that has {@code stateMachineVersion}. */
   public void restoreRows(List<RunRow> rows, int stateMachineVersion) {
+    restoreRows(rows, stateMachineVersion, List.of());
+  }
+
+  /** Like {@link #restoreRows(List, int)}, for a backup that names its {@code lastBuilds}. */
+  public void restoreRows(
+      List<RunRow> rows, int stateMachineVersion, List<SourceBuild> lastBuilds) {
     var step =
         RestoreStep.newBuilder().setBackupId("backup").setStateMachineVersion(stateMachineVersion);
     changePartitions(step.setAction(RestoreAction.RESTORE_ACTION_BEGIN));
     step.setAction(RestoreAction.RESTORE_ACTION_LOAD_ROW);
     executeCommands(rows.stream().map(row -> createRestoreCommand(step, row)));
+    lastBuilds.forEach(build -> step.getSourceBuildsBuilder().addBuilds(build));
     changePartitions(step.setAction(RestoreAction.RESTORE_ACTION_FINISH));
   }
 
@@ -136,12 +145,8 @@ public final class Operator {
             .map(runId -> Command.newBuilder().setRunId(runId).setSetTimeoutHold(hold).build()));
   }
 
-  /** Repeats the request only once its node has answered or stopped, so that none is left over. */
   public void setClusterHold(boolean held) {
-    AdminRequest.Builder request = AdminRequest.newBuilder();
-    request.getChangeSettingsBuilder().getChangesBuilder().setTimeoutsHeld(held);
-    cluster.waitUntil(
-        "timeoutsHeld is " + held, () -> attemptAdminRequest(request.build()), TIMEOUT);
+    changeSettings(ClusterSettings.newBuilder().setTimeoutsHeld(held));
     scheduler.trace("timeoutsHeld is", held);
   }
 
@@ -151,6 +156,14 @@ public final class Operator {
     request.getCorrectTimeBuilder();
     cluster.waitUntil("time is corrected", () -> attemptAdminRequest(request.build()), TIMEOUT);
     scheduler.trace("time is corrected");
+  }
+
+  /** Repeats the request only once its node has answered or stopped, so that none is left over. */
+  public void changeSettings(ClusterSettings.Builder changes) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().setChanges(changes);
+    cluster.waitUntil(
+        "the settings have " + changes, () -> attemptAdminRequest(request.build()), TIMEOUT);
   }
 
   private boolean attemptAdminRequest(AdminRequest request) {

@@ -50,7 +50,7 @@ final class MarkerRecorder {
     if (knownVersion != null) {
       version = knownVersion;
     } else if (recorded == null) {
-      version = mayHavePassedWithout(changeId) ? oldestVersion : latestVersion;
+      version = selectNewVersion(changeId, oldestVersion, latestVersion);
       HistoryEntry.Builder entry = createEntry(MARKER_KIND_VERSION, changeId, version).toBuilder();
       entry.getMarkerBuilder().setRetired(retired);
       cursor.append(entry.build());
@@ -71,6 +71,15 @@ final class MarkerRecorder {
       versions.addVersion(changeId, version);
     }
     return version;
+  }
+
+  /** The node parks a restored run whose chosen version the code lacks, and names both. */
+  private int selectNewVersion(String changeId, int oldestVersion, int latestVersion) {
+    int chosenVersion = cursor.getTask().getChosenVersionsOrDefault(changeId, -1);
+    if (chosenVersion >= 0) {
+      return Math.clamp(chosenVersion, oldestVersion, latestVersion);
+    }
+    return mayHavePassedWithout(changeId) ? oldestVersion : latestVersion;
   }
 
   /** Returns whether a build without the change may have passed the handler's position. */

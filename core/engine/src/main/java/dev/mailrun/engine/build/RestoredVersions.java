@@ -1,0 +1,178 @@
+package dev.mailrun.engine.build;
+
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
+
+import dev.mailrun.engine.format.BackupBuilds;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.parking.RunnableTime;
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.SourceBuild;
+import dev.mailrun.protocol.StartRun;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions that one build may record for one restored run. The backup's cluster may have taken
+ * the run past any change after the backup, and the same branch must be taken again.
+ *
+ * <p>If that cluster had one last build, the branch is certain on the same build, and for a change
+ * whose latest version that build had recorded. So is version 0 after a task that a departed build
+ * without the change had lost. Any other version needs the operator's choice. With two builds
+ * nothing is certain, since a task that either loses can give version 0 on the other.
+ *
+ * <p>A worker commits a version before any step of its branch. The leader therefore enforces this
+ * on commits, whatever the worker's SDK knows of restores.
+ */
+public final class RestoredVersions {
+  private static final int MAX_DESCRIBED_BUILDS = 8;
+
+  private final PartitionPolicy policy;
+  private final String buildId;
+  private final List<SourceBuild> sourceBuilds;
+  private final @Nullable SourceBuild onlyBuild;
+
+  /** The builds that may have started a step and recorded nothing, in either cluster. */
+  private final List<BuildRecord> lostBuilds;
+
+  /** {@code record} must be of a restored run. */
+  public RestoredVersions(
+      RunRecord.Builder record,
+      BuildRecord current,
+      BuildLedger ledger,
+      LastBuilds lastBuilds,
+      PartitionPolicy policy) {
+    this.policy = policy;
+    buildId = current.getBuildId();
+    sourceBuilds = lastBuilds.listBuilds(record.getWorkflow());
+    onlyBuild = findOnlyBuild(record, sourceBuilds);
+    lostBuilds =
+        new ArrayList<>(ledger.listLostBuilds(current, RunnableTime.getRunnableSince(record)));
+    BackupBuilds backupBuilds = record.getBackupBuilds();
+    if (backupBuilds.getBuildsList().contains(BuildRecord.getDefaultInstance())) {
+      lostBuilds.add(BuildRecord.getDefaultInstance());
+    }
+    backupBuilds.getLostBuildsList().stream().filter(this::hasDeparted).forEach(lostBuilds::add);
+  }
+
+  private static @Nullable SourceBuild findOnlyBuild(
+      RunRecord.Builder record, List<SourceBuild> builds) {
+    boolean isOnly =
+        builds.size() == 1
+            && (!record.getRestored().hasEarlierBuildId()
+                || record.getRestored().getEarlierBuildId().equals(builds.getFirst().getBuildId()));
+    return isOnly ? builds.getFirst() : null;
+  }
+
+  /** A last build may have got the run again, and its own loss does not change its versions. */
+  private boolean hasDeparted(BuildRecord lost) {
+    return !sourceBuilds.isEmpty()
+        && sourceBuilds.stream().noneMatch(last -> last.getBuildId().equals(lost.getBuildId()));
+  }
+
+  /** Marks the run of {@code start} as restored if its {@code sender} is. */
+  public static void addOrigin(
+      StartRun.Builder start, RunRecord.Builder sender, PartitionPolicy policy) {
+    if (policy.getRestored() && sender.hasRestored()) {
+      start.setRestored(sender.getRestored());
+    }
+  }
+
+  /** Keeps in a backup what a restored run still depends on of the previous backup's builds. */
+  public static void exportRecord(
+      RunRecord.Builder record, LastBuilds lastBuilds, PartitionPolicy policy) {
+    if (record.hasRestored() && policy.getRestored()) {
+      SourceBuild onlyBuild = findOnlyBuild(record, lastBuilds.listBuilds(record.getWorkflow()));
+      record
+          .getRestoredBuilder()
+          .setEarlierBuildId(onlyBuild == null ? "" : onlyBuild.getBuildId());
+    } else {
+      record.clearRestored();
+    }
+  }
+
+  private boolean permitsAnyVersion() {
+    return !policy.getRestored() || (onlyBuild != null && onlyBuild.getBuildId().equals(buildId));
+  }
+
+  /** Returns the operator's choices, except where a lost task requires version 0. */
+  public Map<String, Integer> listChoices() {
+    Map<String, Integer> choices =
+        new LinkedHashMap<>(permitsAnyVersion() ? Map.of() : policy.getChosenVersionsMap());
+    lostBuilds.forEach(lost -> choices.keySet().retainAll(lost.getChangeIdsList()));
+    return choices;
+  }
+
+  /**
+   * Returns the earlier builds of a task, given those of the ledger. The backup's last builds stay
+   * among them for the sake of decoding errors, but cause no version 0 where another is permitted.
+   */
+  public @Nullable EarlierBuilds adjustEarlierBuilds(@Nullable EarlierBuilds logged) {
+    EarlierBuilds.Builder adjusted =
+        logged == null
+            ? EarlierBuilds.newBuilder().setAllowsDecodeError(true)
+            : logged.toBuilder().clearChangeIds();
+    if (!lostBuilds.isEmpty()) {
+      var changeIds = lostBuilds.stream().map(lost -> List.copyOf(lost.getChangeIdsList()));
+      return adjusted.addAllChangeIds(BuildLedger.intersectChangeIds(changeIds)).build();
+    }
+    if (logged == null || (permitsAnyVersion() && !logged.getPositionKeys())) {
+      return null;
+    }
+    Map<String, Integer> versions =
+        new LinkedHashMap<>(onlyBuild == null ? Map.of() : onlyBuild.getVersionsMap());
+    versions.putAll(listChoices());
+    versions.values().removeIf(version -> version == 0);
+    return adjusted.addAllChangeIds(versions.keySet()).build();
+  }
+
+  /** Returns why the run must park in place of {@code commit}, or null if it need not. */
+  public @Nullable String findObjection(CommitTask commit) {
+    for (HistoryEntry entry : commit.getEntriesList()) {
+      MarkerEntry marker = entry.getMarker();
+      if (marker.getKind() == MARKER_KIND_VERSION && !isPermitted(marker)) {
+        return describeObjection(marker);
+      }
+    }
+    return null;
+  }
+
+  private boolean isPermitted(MarkerEntry marker) {
+    int certainVersion =
+        onlyBuild == null ? -1 : onlyBuild.getVersionsOrDefault(marker.getName(), -1);
+    return permitsAnyVersion()
+        || (marker.getValue() == 0 && !lostBuilds.isEmpty())
+        || marker.getValue() == policy.getChosenVersionsOrDefault(marker.getName(), certainVersion);
+  }
+
+  private String describeObjection(MarkerEntry marker) {
+    String changeId = marker.getName();
+    if (policy.containsChosenVersions(changeId)) {
+      return ("Version %d of change \"%s\" is chosen for restored runs, but build \"%s\" selected %d."
+              + " Deploy code that has that version, with an SDK from 0.4.0 on, or choose another with 'mailrun versions set'")
+          .formatted(
+              policy.getChosenVersionsOrThrow(changeId), changeId, buildId, marker.getValue());
+    }
+    List<String> builds =
+        sourceBuilds.stream()
+            .limit(MAX_DESCRIBED_BUILDS)
+            .map(build -> describeBuild(build, changeId))
+            .toList();
+    return ("The run is restored, and may have passed change \"%s\" after the backup, whose last builds are %s."
+            + " Run 'mailrun versions set CHANGE VERSION' with the version that ran then, or 0 for code without the change")
+        .formatted(changeId, builds.isEmpty() ? "unknown" : String.join(", ", builds));
+  }
+
+  private static String describeBuild(SourceBuild build, String changeId) {
+    return build.containsVersions(changeId)
+        ? "\"%s\" (version %d)".formatted(build.getBuildId(), build.getVersionsOrThrow(changeId))
+        : "\"%s\" (no version recorded)".formatted(build.getBuildId());
+  }
+}
