@@ -202,6 +202,9 @@ class OperatorInterfaceTest {
     }
     contract.check(http.post("/v1/cluster/settings", "{\"runQuotaBytes\": 2000000000}"), 200);
     contract.check(http.post("/v1/cluster/settings", "{\"historyRetentionMs\": 9000000000}"), 400);
+    contract.check(http.requestWithRetry("PUT", "/v1/cluster/versions/a", "{}"), 400);
+    contract.check(http.requestWithRetry("PUT", "/v1/cluster/versions/a", "{\"version\": 1}"), 409);
+    contract.check(http.requestWithRetry("DELETE", "/v1/cluster/versions", ""), 200);
     contract.check(http.post("/v1/runs/api/resume", ""), 202);
     contract.check(http.post("/v1/runs/api/terminate", "{\"reason\": \"test\"}"), 202);
     contract.check(http.post("/v1/runs/api/cancel", ""), 409);

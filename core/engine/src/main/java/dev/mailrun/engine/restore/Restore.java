@@ -24,6 +24,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.RestoredRun;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
@@ -144,7 +145,7 @@ public class Restore {
   }
 
   protected void markRestored(RunRecord.Builder record) {
-    record.setRestored(record.getRestored());
+    record.mergeRestored(RestoredRun.getDefaultInstance());
   }
 
   private CommandResult applyStepOfNewBackup(

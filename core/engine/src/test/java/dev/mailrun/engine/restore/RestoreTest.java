@@ -75,9 +75,10 @@ final class RestoreTest {
     source.callPinned(
         runId,
         handle -> {
+          var previous = handle.getIndexEntries();
           handle.getRun().record.setRestored(RestoredRun.getDefaultInstance());
           handle.update(handle.getRun());
-          return handle;
+          return previous;
         });
   }
 

@@ -204,7 +204,7 @@ public final class SeededWorkload {
       text.append(
           " settings_revision: %d timeouts_held: %b".formatted(settingsRevision, timeoutsHeld));
     }
-    text.append(" }");
+    text.append(version >= 4 && timeoutsHeld ? " restored: true }" : " }");
     if (version >= 2 && isChosen(30)) {
       text.append(
           " builds { workflow: 'w0' build_id: 'b%d' protocol_version: %d active: %b task_lost_at: %d }"
