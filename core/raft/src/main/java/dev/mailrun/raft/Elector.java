@@ -141,6 +141,12 @@ final class Elector {
             || (refusedOutdatedCandidate && state.getMembership().contains(state.nodeId)));
   }
 
+  /** Campaigns even as a learner, because a voter is known to have a shorter log. */
+  void campaignWithLongerLog() {
+    refusedOutdatedCandidate = true;
+    startPreVote();
+  }
+
   void startPreVote() {
     leaderId = 0;
     restartTimer();
@@ -221,8 +227,7 @@ final class Elector {
     long term = granted ? request.term() : state.getTerm();
     state.host.send(candidateId, new VoteReply(term, true, granted, state.getReportedTrust()));
     if (available && !logSufficient && getRole() == Role.FOLLOWER) {
-      refusedOutdatedCandidate = true;
-      startPreVote();
+      campaignWithLongerLog();
     }
   }
 

@@ -218,6 +218,16 @@ public final class RaftNode {
   }
 
   /**
+   * Lets a learner without a leader campaign. If it wins, it replicates its log and then nominates
+   * a voter.
+   */
+  public void campaignAsLearner() {
+    if (getLeaderId() == 0 && elector.getRole() == Role.FOLLOWER) {
+      elector.campaignWithLongerLog();
+    }
+  }
+
+  /**
    * Campaigns early if the connection to the leader closed. A healthy leader keeps its term. The
    * remaining voters campaign one tick apart, in the order of their IDs.
    *

@@ -146,10 +146,17 @@ public interface ReplicaManager {
   void acceptMissingCopy();
 
   /**
-   * Empties the suspect members of {@code groupIds}, and those that are no voters in their own
-   * logs, so that they vote for older copies. Repeat the call until it returns true.
+   * Empties the suspect members of {@code groupIds}, and those that cannot lead: no members in
+   * their own logs, or learners without state. They then vote for older copies. Repeat the call
+   * until it returns true.
    */
   boolean resetSuspectMembers(Set<Integer> groupIds);
+
+  /** Returns whether this node is a learner in its own log of {@code groupId}. */
+  boolean isLearner(int groupId);
+
+  /** Makes a learner campaign, unless it has a leader. Voters need no such call. */
+  void campaignAsLearner(int groupId);
 
   /** Returns the new group of a split in the uncommitted end of a copied log, or 0. */
   int findUncommittedChildId(int groupId);

@@ -55,8 +55,6 @@ final class DeliveryRecord {
   private final Map<List<Long>, Membership> loggedMemberships = new HashMap<>();
 
   private List<ReplicaStatus> copiedReplicas = List.of();
-  private List<ReplicaStatus> copiesWithLearners = List.of();
-  private final Set<String> avoidablyRefusedRunIds = new HashSet<>();
 
   private DeliveryRecord(Simulation simulation) {
     this.simulation = simulation;
@@ -78,8 +76,7 @@ final class DeliveryRecord {
     if (copiedReplicas.isEmpty()) {
       simulation.scheduler.runUntil(
           () -> fork.stream().allMatch(DeliveryRecord::hasReplayed), Simulation.PROGRESS_TIMEOUT);
-      copiesWithLearners = streamReplicas(fork).toList();
-      List<ReplicaStatus> copies = fork.stream().flatMap(this::streamVoterCopies).toList();
+      List<ReplicaStatus> copies = fork.stream().flatMap(this::streamMemberCopies).toList();
       copiedReplicas = copies.stream().filter(copy -> !lacksSibling(copy, copies)).toList();
     }
     long elapsedNanos = simulation.scheduler.getNowNanos() - startNanos;
@@ -91,21 +88,21 @@ final class DeliveryRecord {
     return member != null && !member.isReplaying();
   }
 
-  /** A fork discards a copy whose node is no voter in the copy's own log. */
-  private Stream<ReplicaStatus> streamVoterCopies(SimulatedNode node) {
+  /** A fork discards a copy whose node is no member in the copy's own log. */
+  private Stream<ReplicaStatus> streamMemberCopies(SimulatedNode node) {
     int nodeId = Objects.requireNonNull(node.getMember()).getNodeId();
-    return node.listReplicas().stream().filter(copy -> findLoggedVoters(copy).contains(nodeId));
+    return node.listReplicas().stream().filter(copy -> findLoggedMembers(copy).contains(nodeId));
   }
 
   /** A membership takes effect when it is logged, but {@code copy.voters()} is the applied one. */
-  private List<Integer> findLoggedVoters(ReplicaStatus copy) {
+  private List<Integer> findLoggedMembers(ReplicaStatus copy) {
     for (long index = copy.lastIndex(); index > copy.appliedIndex(); index--) {
       Membership membership = loggedMemberships.get(List.of((long) copy.groupId(), index));
       if (membership != null) {
-        return membership.voters();
+        return membership.getMembers();
       }
     }
-    return copy.voters();
+    return Stream.concat(copy.voters().stream(), copy.learners().stream()).toList();
   }
 
   /** A fork cannot use one half of a split if only an unsplit copy has the other half. */
@@ -132,14 +129,6 @@ final class DeliveryRecord {
       throw new Violation(
           "fork", runId + " is not served, although no delivery is lost or repeated");
     }
-    if (!lacksCause(runId, copiesWithLearners)) {
-      avoidablyRefusedRunIds.add(runId);
-    }
-  }
-
-  /** Returns the refused runs that the fork could serve if it used the copies of learners. */
-  Set<String> getAvoidablyRefusedRunIds() {
-    return avoidablyRefusedRunIds;
   }
 
   private boolean lacksCause(String runId, List<ReplicaStatus> copies) {

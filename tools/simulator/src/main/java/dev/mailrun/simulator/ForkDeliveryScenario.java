@@ -46,7 +46,7 @@ final class ForkDeliveryScenario {
         new NodeCopies(simulation.scheduler, simulation.cluster, simulation.random.split());
   }
 
-  static DeliveryRecord run(Simulation simulation) {
+  static void run(Simulation simulation) {
     var scenario = new ForkDeliveryScenario(simulation);
     int earlyCopyCount =
         simulation.random.nextInt(3) == 0
@@ -60,7 +60,6 @@ final class ForkDeliveryScenario {
     scenario.forkAgain("third", true);
     scenario.checkFork(true, true);
     simulation.heal();
-    return scenario.deliveries;
   }
 
   /** The receiver answers no delivery of its own, so only its record of the sender protects it. */

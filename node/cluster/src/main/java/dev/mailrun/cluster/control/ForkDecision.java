@@ -18,6 +18,7 @@ import java.util.Objects;
  * configurations could both win. A suspect replica therefore campaigns only if no node has a longer
  * log of its group, or an unsplit parent. Equal logs have equal configurations, so Raft decides
  * among those that remain. Only a leader extends a log, so an outdated answer cannot admit another.
+ * A learner's copy is kept only if it is longer than those of all voters, and then campaigns.
  *
  * <p>If one half of a split is in no copy, the other half is discarded and the parent splits again.
  * The parent waits until that is durable: afterwards, no node could tell the old half from the new.
@@ -56,7 +57,9 @@ record ForkDecision(
     Reply ownReply = Objects.requireNonNull(repliesByNodeId.get(nodeId));
     var decision = new ForkDecision(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (ReplicaPosition local : ownReply.getPositions().getPositionsList()) {
-      if (mustBeDiscarded(local, listed) || mustYieldToOlderCopy(local, positions, lastNodeId)) {
+      if (mustBeDiscarded(local, listed)
+          || mustYieldToOlderCopy(local, positions, lastNodeId)
+          || isRedundantLearner(local, positions)) {
         decision.discardedGroupIds.add(local.getGroupId());
       } else if (local.getUncommittedChildId() > lastGroupId) {
         decision.truncatedGroupIds.add(local.getGroupId());
@@ -70,6 +73,14 @@ record ForkDecision(
 
   private static boolean mustBeDiscarded(ReplicaPosition part, List<ReplicaPosition> listed) {
     return listed.stream().anyMatch(other -> isPartOf(part, other) && !hasAllParts(other, listed));
+  }
+
+  private static boolean isRedundantLearner(
+      ReplicaPosition local, List<ReplicaPosition> positions) {
+    return local.getLearner()
+        && positions.stream()
+            .filter(other -> other.getGroupId() == local.getGroupId() && !other.getLearner())
+            .anyMatch(other -> LOG_ORDER.compare(other, local) >= 0);
   }
 
   /** A member that no map lists has no address in the fork, so it would block the election. */

@@ -57,7 +57,7 @@ final class ForkElections {
     }
     discardedGroupIds.clear();
     prepared = true;
-    if (replicas.listReplicas().stream().noneMatch(r -> r.suspect() || r.changePending())) {
+    if (replicas.listReplicas().stream().noneMatch(this::isUnsettled)) {
       store.markForkResumed();
       replicas.restrictSuspectCandidates(_ -> true);
       return;
@@ -73,6 +73,14 @@ final class ForkElections {
         nodeIds,
         _ -> Call.newBuilder().setListPositions(request),
         replies -> onReplies(nodeIds, replies));
+  }
+
+  /** A learner that has won is no longer suspect, but may crash before a voter has its log. */
+  private boolean isUnsettled(ReplicaStatus replica) {
+    return replica.suspect()
+        || replica.changePending()
+        || (replicas.isLearner(replica.groupId())
+            && (replica.leaderNodeId() == 0 || replica.role() == ReplicaStatus.Role.LEADER));
   }
 
   /** Returns whether the committed splits are applied, and the obsolete members are reset. */
@@ -107,6 +115,7 @@ final class ForkElections {
           .setEndSlot(replica.slots().endSlot())
           .setLastTerm(replicas.getLastTerm(replica.groupId()))
           .setLastIndex(replica.lastIndex())
+          .setLearner(replicas.isLearner(replica.groupId()))
           .setUncommittedChildId(replicas.findUncommittedChildId(replica.groupId()))
           .setLastMemberId(
               Stream.concat(replica.voters().stream(), replica.learners().stream())
@@ -164,5 +173,6 @@ final class ForkElections {
     discardedGroupIds.addAll(decision.discardedGroupIds());
     prepared = discardedGroupIds.isEmpty();
     replicas.restrictSuspectCandidates(electableGroupIds::contains);
+    decision.electableGroupIds().forEach(replicas::campaignAsLearner);
   }
 }

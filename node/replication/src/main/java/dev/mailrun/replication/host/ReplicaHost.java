@@ -491,12 +491,30 @@ public final class ReplicaHost implements ReplicaManager {
       } else if (group.durable.isSuspect()
           && (raft.getMembership().isVoter(context.nodeId)
               ? groupIds.contains(group.id)
-              : group.hasUnverifiedLog)) {
+              : group.hasUnverifiedLog
+                  && (groupIds.contains(group.id)
+                      || !isLearner(group.id)
+                      || group.getApplier() == null))) {
         lifecycle.resetMember(group);
         complete = false;
       }
     }
     return complete;
+  }
+
+  @Override
+  public boolean isLearner(int groupId) {
+    Group group = groups.get(groupId);
+    RaftNode raft = group == null ? null : group.getRaft();
+    return raft != null && raft.getMembership().learners().contains(context.nodeId);
+  }
+
+  @Override
+  public void campaignAsLearner(int groupId) {
+    if (isLearner(groupId)) {
+      requireNonNull(requireNonNull(groups.get(groupId)).getRaft()).campaignAsLearner();
+      context.requestTurn();
+    }
   }
 
   @Override
