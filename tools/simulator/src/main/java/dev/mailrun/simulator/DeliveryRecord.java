@@ -123,6 +123,14 @@ final class DeliveryRecord {
     return part.slots().overlaps(parent.slots()) && part.slots().size() < parent.slots().size();
   }
 
+  /** Returns whether the fork started with the applied state of {@code replica}, and can use it. */
+  boolean hasUsableCopy(ReplicaStatus replica) {
+    return copiedReplicas.stream()
+        .anyMatch(
+            copy ->
+                copy.slots().equals(replica.slots()) && copy.lastIndex() >= replica.appliedIndex());
+  }
+
   /** Throws unless the partition of {@code runId} has only its own half of a delivery. */
   void checkRefusal(String runId) {
     if (!lacksCause(runId, copiedReplicas)) {

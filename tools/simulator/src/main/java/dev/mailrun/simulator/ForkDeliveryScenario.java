@@ -1,15 +1,19 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.simulator.cluster.NodeCopies;
 import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.workload.Operator;
 import dev.mailrun.simulator.workload.OrderWorkflows;
@@ -33,6 +37,8 @@ final class ForkDeliveryScenario {
       IntStream.range(0, 16).mapToObj(index -> "order-" + index).toList();
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_QUERY_ATTEMPTS = 3;
+  private static final Duration LEADER_POLL_INTERVAL = Duration.ofNanos(250_000);
+  private static final int LEADER_POLL_COUNT = 10_000;
 
   private final Simulation simulation;
   private final List<SimulatedNode> fork = new ArrayList<>();
@@ -52,7 +58,8 @@ final class ForkDeliveryScenario {
         simulation.random.nextInt(3) == 0
             ? 0
             : simulation.random.nextInt(3, simulation.cluster.getNodes().size());
-    scenario.copyAroundPayments(earlyCopyCount);
+    scenario.copyBeforePayments(earlyCopyCount);
+    scenario.copyNodes(simulation.cluster.getNodes().size());
     scenario.checkFork(earlyCopyCount == 0, false);
     // A further fork must neither hide a loss nor report one.
     scenario.forkAgain("second", false);
@@ -60,6 +67,62 @@ final class ForkDeliveryScenario {
     scenario.forkAgain("third", true);
     scenario.checkFork(true, true);
     simulation.heal();
+  }
+
+  /**
+   * Only the last node is copied after the payments, at best while a drain has made it a learner.
+   * If its copy wins an election, it may crash before any voter has its log.
+   */
+  static void runWithLearnerCopy(Simulation simulation) {
+    var scenario = new ForkDeliveryScenario(simulation);
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    scenario.copyBeforePayments(nodes.size() - 1);
+    simulation.scheduler.runFor(Duration.ofSeconds(1));
+    SimulatedNode drainedNode = nodes.get(simulation.random.nextInt(nodes.size() - 1));
+    simulation.faults.inject(FaultKind.DRAIN_NODE, drainedNode, Operator.TIMEOUT);
+    simulation.scheduler.runUntil(
+        () -> !listLearners(nodes.getLast()).isEmpty(), Duration.ofSeconds(3));
+    List<ReplicaStatus> learners = listLearners(nodes.getLast());
+    SimulatedNode copy = scenario.copies.forkNode(nodes.size() - 1);
+    scenario.fork.add(copy);
+    if (simulation.random.nextBoolean()) {
+      scenario.restartOnceElected(copy, LEADER_POLL_COUNT);
+    }
+    Map<String, QueryResult> resultsByRunId = scenario.checkFork(false, false);
+    learners.stream()
+        .filter(scenario.deliveries::hasUsableCopy)
+        .forEach(learner -> checkPayments(learner, resultsByRunId));
+    simulation.heal();
+  }
+
+  private static void checkPayments(
+      ReplicaStatus learner, Map<String, QueryResult> resultsByRunId) {
+    for (String orderId : ORDER_IDS) {
+      QueryResult order = Objects.requireNonNull(resultsByRunId.get(orderId));
+      if (learner.slots().contains(Slots.computeSlot(orderId))
+          && isServed(order)
+          && order.getRun().getEventCount() == 0) {
+        throw new Violation("fork", orderId + " lacks the payment that a learner's copy has");
+      }
+    }
+  }
+
+  private void restartOnceElected(SimulatedNode copy, int pollCount) {
+    if (listLearners(copy).stream()
+        .anyMatch(replica -> replica.role() == ReplicaStatus.Role.LEADER)) {
+      copy.kill();
+      copy.start();
+    } else if (pollCount > 0) {
+      simulation.scheduler.schedule(
+          LEADER_POLL_INTERVAL, () -> restartOnceElected(copy, pollCount - 1));
+    }
+  }
+
+  private static List<ReplicaStatus> listLearners(SimulatedNode node) {
+    ClusterMember member = node.getMember();
+    return node.listReplicas().stream()
+        .filter(replica -> member != null && replica.learners().contains(member.getNodeId()))
+        .toList();
   }
 
   /** The receiver answers no delivery of its own, so only its record of the sender protects it. */
@@ -103,7 +166,7 @@ final class ForkDeliveryScenario {
     copyNodes(simulation.cluster.getNodes().size());
   }
 
-  private void copyAroundPayments(int earlyCopyCount) {
+  private void copyBeforePayments(int earlyCopyCount) {
     var orders = new OrderWorkflows();
     var operator = new Operator(simulation.scheduler, simulation.cluster, simulation.random);
     simulation.cluster.addWorker(orders.createDefinitions());
@@ -116,7 +179,6 @@ final class ForkDeliveryScenario {
         "every order is paid",
         () -> orders.getPaidRunIds().size() == ORDER_IDS.size(),
         Operator.TIMEOUT);
-    copyNodes(simulation.cluster.getNodes().size());
   }
 
   private void copyNodes(int totalCount) {
@@ -130,7 +192,7 @@ final class ForkDeliveryScenario {
     fork.forEach(node -> copies.forkAgain(node, name, acceptsDataLoss));
   }
 
-  private void checkFork(boolean mustServeAllRuns, boolean acceptsDataLoss) {
+  private Map<String, QueryResult> checkFork(boolean mustServeAllRuns, boolean acceptsDataLoss) {
     Map<String, QueryResult> resultsByRunId =
         describeRunsInFork(
             ORDER_IDS.stream().flatMap(orderId -> Stream.of(orderId, "payout-" + orderId)));
@@ -146,6 +208,7 @@ final class ForkDeliveryScenario {
         throw new Violation("fork", orderId + " and its child disagree: " + parent + child);
       }
     }
+    return resultsByRunId;
   }
 
   private static boolean isServed(QueryResult result) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -194,10 +195,26 @@ final class LostMajorityScenario {
         () -> {
           listGroupsWithoutMajority().forEach(this::recoverGroup);
           simulation.scheduler.runFor(OPERATOR_INTERVAL);
+          Map<Integer, ReplicaStatus> leaders = simulation.cluster.findLeadersOfAllGroups();
           return listGroupsWithoutMajority().isEmpty()
-              && simulation.cluster.findLeadersOfAllGroups() != null;
+              && leaders != null
+              && leaders.values().stream().noneMatch(this::hasSuspectMajority);
         },
         RECOVERY_TIMEOUT);
+  }
+
+  /** Such a leader is about to step down, after which its group needs a recovery too. */
+  private boolean hasSuspectMajority(ReplicaStatus leader) {
+    long suspectCount =
+        simulation.cluster.getNodes().stream()
+            .filter(
+                node -> node.getProcess() != null && leader.voters().contains(node.getLastNodeId()))
+            .filter(
+                node ->
+                    node.listReplicas().stream()
+                        .noneMatch(r -> r.groupId() == leader.groupId() && !r.suspect()))
+            .count();
+    return 2 * suspectCount >= leader.voters().size();
   }
 
   private Set<Integer> listGroupsWithoutMajority() {

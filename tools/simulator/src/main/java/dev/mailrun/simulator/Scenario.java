@@ -27,6 +27,7 @@ enum Scenario {
   FORK_ACROSS_MOVES(CopyScenarios::startForkAcrossMoves, CopyScenarios::drawForkShape),
   FORK_ACROSS_DELIVERIES(ForkDeliveryScenario::run, ClusterShape::drawMedium),
   FORK_ACROSS_TRANSFER(ForkDeliveryScenario::runOneWayTransfer, ClusterShape::drawMedium),
+  FORK_FROM_LEARNER(ForkDeliveryScenario::runWithLearnerCopy, ClusterShape::drawMedium),
   RESTORED_FILES(StaleDiskScenarios::restoreFilesWithoutWitness),
   RESTORED_VOLUME(StaleDiskScenarios::restoreVolumeWithoutWitness),
   REBOOTS(RebootScenarios::rebootBesideDeadNode),

@@ -28,6 +28,7 @@ class SimulationTest {
     // Only some of these have copies that lose a delivery.
     runSeeds(_ -> Scenario.FORK_ACROSS_DELIVERIES, 12);
     runSeeds(_ -> Scenario.FORK_ACROSS_TRANSFER, 24);
+    runSeeds(_ -> Scenario.FORK_FROM_LEARNER, 24);
     // Few seeds of the rotation have a short suspension beside rebooted nodes.
     runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
     runSeeds(_ -> Scenario.DEPARTING_BUILDS, 5);

@@ -15,7 +15,10 @@ import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.runtime.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +62,26 @@ class LostMajorityTest {
 
     cluster.waitUntilSettled();
     cluster.verifyKeys();
+  }
+
+  @Test
+  void recoveredPartitionNeverHasTwoVoters() {
+    destroyNodes(4, 5);
+    assertThat(recover(13, true).getRecovery().getExecuted()).isTrue();
+    MemberNode survivor = cluster.getNodeById(6);
+    Set<Integer> voterCounts = new TreeSet<>();
+
+    boolean restored =
+        cluster.scheduler.runUntil(
+            () -> {
+              List<Integer> voters = survivor.host.getStatus(13).voters();
+              voterCounts.add(voters.size());
+              return voters.size() == 3 && Collections.disjoint(voters, List.of(4, 5));
+            },
+            Duration.ofMinutes(2));
+
+    assertThat(restored).isTrue();
+    assertThat(voterCounts).containsExactly(1, 3);
   }
 
   @Test
