@@ -78,6 +78,8 @@ class HostPlacementTest {
   @Example
   void unevenHostsEachHoldAllDataAndIgnoreNoise() {
     ClusterModel cluster = createIgnoringHosts(createNodes(List.of(1, 2, 6)), 3);
+    assertThat(computeMaxPerHost(cluster, cluster.map.getPartitions(20).getReplicaNodeIdsList()))
+        .isEqualTo(3);
     cluster.runUntilIdle();
     assertThat(cluster.map.getNodesList().stream().map(node -> countReplicas(cluster, node)))
         .containsExactly(36L, 18L, 18L, 6L, 6L, 6L, 6L, 6L, 6L);
@@ -192,10 +194,12 @@ class HostPlacementTest {
   private static ClusterModel createIgnoringHosts(List<NodeInfo> nodes, int replicationFactor) {
     var cluster =
         new ClusterModel(
-            nodes.stream().map(node -> node.toBuilder().setHostId(node.getName()).build()).toList(),
+            nodes.stream()
+                .map(node -> node.toBuilder().setPeerAddress(node.getName() + ":1").build())
+                .toList(),
             replicationFactor);
     ClusterMap.Builder map = cluster.map.toBuilder();
-    map.getNodesBuilderList().forEach(NodeInfo.Builder::clearHostId);
+    map.getNodesBuilderList().forEach(node -> node.setPeerAddress(node.getName()));
     cluster.map = map.build();
     return cluster;
   }
