@@ -2,6 +2,8 @@
 
 Found by an independent tester, a model. Promises: STORE-4, STORE-1.
 
+Status: fixed
+
 **How it showed.** With 1,000 MiB a partition and 32 MiB/s of sends, the node discarded each finished snapshot for a new one.
 
 **Cause.** The WAL kept at most 1 GiB for a follower. It grew by more during a transfer, so the entries after the snapshot were gone.
@@ -14,9 +16,9 @@ Found by an independent tester, a model. Promises: STORE-4, STORE-1.
 
 **A leader with little space.** The sender's own rate limit and pauses made the transfer outlast the log. It now drops both once the entries after the snapshot take a quarter of their limit, at the expense of the traffic's latency. `RefillTest.nodeIsRefilledUnderTrafficAlthoughItsLeaderHasLittleSpace` failed before.
 
-**Still open** if even an unthrottled transfer is too slow. Stopping the sends until it ends would be worse than a missing replica. Spooling the entries on the receiver was not built: a replica keeps all unapplied entries in memory. Expected to fail: `RefillTest.nodeIsRefilledAlthoughAnUnthrottledSnapshotOutlastsTheLog`.
-
-One approach is left, and was not built: the receiver spools the leader's checkpoints to `CheckpointFiles` during the transfer, and fast-forwards through them. It needs snapshots that end at a checkpoint, and flow control that does not depend on the applied index.
+**If even an unthrottled transfer is too slow,** the snapshot still repeated. It now [carries the changes](../snapshot-changes.md) that occur during the transfer, and
+needs no log. `RefillTest.nodeIsRefilledAlthoughAnUnthrottledSnapshotOutlastsTheLog` failed before. The first test above now covers receivers of 0.3.0, as
+`logOutlastsASlowSnapshotForAReceiverThatAcceptsNoChanges`.
 
 **Failed attempt: backpressure.** `Applier.acceptsProposal` refused entries once those after the snapshot took half of their limit. The node of the
 expected failure was then refilled, but its healthy majority acknowledged nothing for 6.5 s of simulated time, in one run. Timeouts are entries

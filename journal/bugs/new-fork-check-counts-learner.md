@@ -2,9 +2,7 @@
 
 Found by the simulator at 8bf1b795, with seeds 20122837, 20155063, 20187945 and 20194915.
 
-Status: open. The refusals are right for the copies that the fork uses, but it could use more. An independent tester, a model, judged the
-changed check looser in that case, so `ForkTest.forkServesARunWhoseDeliveryOnlyALearnerHas` keeps the earlier demand and is expected to fail.
-Using a learner's copy was not tried.
+Status: fixed. The first fix below loosened the check, as an independent tester, a model, judged. The fork now [uses a learner's copy](#using-the-copy), and the check counts it again.
 
 **How it showed.** `fork: order-1 is not served, although no delivery is lost or repeated`.
 
@@ -21,6 +19,15 @@ its promotion without applying it. Such a copy is a voter, and the fork uses it.
 
 **Tests.** `ForkTest.forkMayRefuseIfOnlyALearner…` runs the first three seeds, and fails without the fix. The fourth no longer failed after later commits,
 and passes on 8bf1b795 with the fix. `ForkTest.forkMayRefuseIfOnlyAVoter…` fails with the failed attempt.
+
+## Using the copy
+
+Raft here already lets a learner win an election without its own vote, replicate its log and nominate a voter. A fork now keeps a learner's copy if it is longer than
+those of all voters, and makes it campaign. Any other learner's copy is discarded as before. A learner that has won is no longer suspect, so its node keeps polling
+until another replica leads; otherwise its crash would leave voters that wait for a longer log.
+
+The three seeds are now `ForkTest.forkServesARunWhoseDeliveryOnlyALearnerHas`, and fail if the copy is discarded. No other of 700 seeds did, so `fork-from-learner` provokes the case.
+Its first version passed without the fix, because older copies agree with each other. It now demands the learner's payments, and 8 of 24 seeds fail without the fix.
 
 ## An overload counted as a refusal
 

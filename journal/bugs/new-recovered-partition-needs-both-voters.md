@@ -2,7 +2,7 @@
 
 Found by the simulator at a97086a8: `damaged-majority-with-faults`, seed 9100236, one of 300.
 
-Status: open
+Status: fixed
 
 **How it showed.** `progress: timed out after PT30S until every command is answered`. Sends got retryable or unknown answers.
 
@@ -10,7 +10,14 @@ Status: open
 0.4 s after the recovery, and the scenario kept that node down. One of two voters is no majority, so this may lie outside P7.
 The scenario is unchanged.
 
-**Proposed fix.** Promote two learners in one change, so that the group never has two voters. Until then it depends on its only voter instead.
-That was not tried.
+**Fix.** Growth from one node already promoted two learners at once, but only if the map listed a single replica, and after a recovery it lists three.
+`Reconfiguration` now decides from the group's own voters: an odd number grows by two whenever the cluster has enough live nodes. The special case in `Reconciler` is gone.
 
-**Test.** `SimulationTest.recoveredPartitionServesAfterItsSecondVoterFails` is expected to fail.
+**Cost.** The group stays on one voter until its second learner has caught up. With only two live nodes it still takes two voters, so that it acknowledges on two disks.
+If a third node is live but has no space, it stays on one voter and a learner.
+
+**Tests.** `LostMajorityTest.recoveredPartitionNeverHasTwoVoters` sees two voters without the fix. `SimulationTest.recoveredPartitionServesAfterItsSecondVoterFails` passes, but
+other changes have shifted its seed, which now passes without the fix too.
+
+**The scenario's operator stopped too early** in seed 198. A group whose two followers had lost data still had its leader, which stepped down afterwards, and nobody recovered it.
+The operator now continues while a leader has a suspect majority.
