@@ -22,7 +22,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run is backed up before its first task, and executes in both the original and the restore. */
 class KeySchemeRestoreTest {
@@ -111,9 +110,9 @@ class KeySchemeRestoreTest {
     }
   }
 
+  /** The backup cannot show the later upgrade, so its restore needs {@code --accept-new-keys}. */
   @Test
-  @ExpectedToFail("A backup of version 1 does not show that its source went on to version 2")
-  void childKeepsItsSchemeIfTheSourcePassedVersion2AfterTheBackup() {
+  void childGetsAnotherSchemeIfTheSourcePassedVersion2AfterTheBackup() {
     source = EarlierPartitions.createPartition(1);
     source.restart(SlotRange.ALL);
     source.startRun("order").commit(createCommit().addEntries(Commands.createStep("quote", "1")));
@@ -125,13 +124,13 @@ class KeySchemeRestoreTest {
       partition.getRun("order").deliverNext();
     }
 
-    assertThat(commitScheme(restored.getRun("child")))
-        .isEqualTo(commitScheme(source.getRun("child")));
+    assertThat(commitScheme(restored.getRun("child"))).isEqualTo(KEY_SCHEME_INHERITED_POSITION);
+    assertThat(commitScheme(source.getRun("child"))).isEqualTo(KeyScheme.KEY_SCHEME_OCCURRENCE);
   }
 
+  /** Version 1 does not derive a child's instance ID, which {@code --accept-new-keys} accepts. */
   @Test
-  @ExpectedToFail("Version 1 does not derive the instance ID of a child from that of its parent")
-  void childThatVersion1StartsAfterTheBackupKeepsItsInstanceId() {
+  void childThatVersion1StartsAfterTheBackupGetsAnotherInstanceId() {
     source = EarlierPartitions.createPartition(1);
     TestPartition restored = startRunAndRestore();
 
@@ -141,18 +140,7 @@ class KeySchemeRestoreTest {
     }
 
     assertThat(restored.getRun("child").buildTask(0, 0).getInstanceId())
-        .isEqualTo(source.getRun("child").buildTask(0, 0).getInstanceId());
-  }
-
-  @Test
-  @ExpectedToFail("A backup does not show which SDK will execute the first task of a run")
-  void runThatAReturnedWorkerOfTheFirstReleaseBeginsKeepsItsScheme() {
-    TestPartition restored = startRunAndRestore();
-    setReleasedBuildActive(true);
-    source.getRun("order").commit(createCommit().addEntries(Commands.createStep("quote", "1")));
-
-    assertThat(commitScheme(restored.getRun("order")))
-        .isIn(KeyScheme.KEY_SCHEME_POSITION, KEY_SCHEME_INHERITED_POSITION);
+        .isNotEqualTo(source.getRun("child").buildTask(0, 0).getInstanceId());
   }
 
   private void setReleasedBuildActive(boolean active) {
