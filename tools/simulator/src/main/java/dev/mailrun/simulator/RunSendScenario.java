@@ -1,6 +1,7 @@
 package dev.mailrun.simulator;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
 
 /**
  * Runs send to run IDs whose instances start, close, are purged and start again. Meanwhile nodes
- * fail, attempts are repeated late, and acceptances are lost for longer than the run retention.
+ * fail, attempts are repeated late, and their answers are lost for longer than the run retention.
  * {@link RunSendRecord} checks each answer.
  */
 final class RunSendScenario {
@@ -45,7 +46,7 @@ final class RunSendScenario {
   private final SplittableRandom random;
   private final Operator operator;
   private final RunSendRecord record;
-  private boolean losesAcceptances;
+  private boolean losesAnswers;
   private int startCount;
 
   private RunSendScenario(Simulation simulation) {
@@ -96,19 +97,25 @@ final class RunSendScenario {
     simulation
         .cluster
         .getNodes()
-        .forEach(node -> node.getMachine().setFrameTransformer(this::loseAcceptances));
+        .forEach(node -> node.getMachine().setFrameTransformer(this::loseAnswers));
     Duration delay = Duration.ofMillis(random.nextInt(2_000));
-    simulation.scheduler.schedule(delay, () -> losesAcceptances = true);
-    simulation.scheduler.schedule(delay.plus(ANSWER_LOSS_PERIOD), () -> losesAcceptances = false);
+    simulation.scheduler.schedule(delay, () -> losesAnswers = true);
+    simulation.scheduler.schedule(delay.plus(ANSWER_LOSS_PERIOD), () -> losesAnswers = false);
   }
 
-  private MessageLite loseAcceptances(MessageLite message) {
-    if (!losesAcceptances || !(message instanceof NodeFrame frame)) {
+  private MessageLite loseAnswers(MessageLite message) {
+    if (!losesAnswers || !(message instanceof NodeFrame)) {
       return message;
     }
-    NodeFrame.Builder changed = frame.toBuilder();
+    NodeFrame.Builder changed;
+    try {
+      // A node adds its responses in serialized form.
+      changed = NodeFrame.parseFrom(message.toByteString()).toBuilder();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a node has sent a malformed NodeFrame", e);
+    }
     for (Response.Builder response : changed.getResponsesBuilderList()) {
-      if (response.getResult().getSequence() != 0) {
+      if (response.getResult().getLogPosition() != 0) {
         response.setResult(Results.create(ResultCode.RESULT_CODE_UNKNOWN, "The answer was lost"));
       }
     }

@@ -35,7 +35,7 @@ public final class RestoredVersions {
   private static final int MAX_DESCRIBED_BUILDS = 8;
 
   private final PartitionPolicy policy;
-  private final String buildId;
+  private final BuildRecord current;
   private final List<SourceBuild> sourceBuilds;
   private final @Nullable SourceBuild onlyBuild;
 
@@ -50,7 +50,7 @@ public final class RestoredVersions {
       LastBuilds lastBuilds,
       PartitionPolicy policy) {
     this.policy = policy;
-    buildId = current.getBuildId();
+    this.current = current;
     sourceBuilds = lastBuilds.listBuilds(record.getWorkflow());
     onlyBuild = findOnlyBuild(record, sourceBuilds);
     lostBuilds =
@@ -90,16 +90,19 @@ public final class RestoredVersions {
       RunRecord.Builder record, LastBuilds lastBuilds, PartitionPolicy policy) {
     if (record.hasRestored() && policy.getRestored()) {
       SourceBuild onlyBuild = findOnlyBuild(record, lastBuilds.listBuilds(record.getWorkflow()));
-      record
-          .getRestoredBuilder()
-          .setEarlierBuildId(onlyBuild == null ? "" : onlyBuild.getBuildId());
+      String buildId = onlyBuild == null ? "" : onlyBuild.getBuildId();
+      boolean hasOtherLoss =
+          record.getBackupBuilds().getLostBuildsList().stream()
+              .anyMatch(lost -> !lost.getBuildId().equals(buildId));
+      record.getRestoredBuilder().setEarlierBuildId(hasOtherLoss ? "" : buildId);
     } else {
       record.clearRestored();
     }
   }
 
   private boolean permitsAnyVersion() {
-    return !policy.getRestored() || (onlyBuild != null && onlyBuild.getBuildId().equals(buildId));
+    return !policy.getRestored()
+        || (onlyBuild != null && onlyBuild.getBuildId().equals(current.getBuildId()));
   }
 
   /** Returns the operator's choices, except where a lost task requires version 0. */
@@ -117,13 +120,17 @@ public final class RestoredVersions {
   public @Nullable EarlierBuilds adjustEarlierBuilds(@Nullable EarlierBuilds logged) {
     EarlierBuilds.Builder adjusted =
         logged == null
-            ? EarlierBuilds.newBuilder().setAllowsDecodeError(true)
+            ? EarlierBuilds.newBuilder()
+                .setAllowsDecodeError(true)
+                .setMinProtocolVersion(current.getProtocolVersion())
             : logged.toBuilder().clearChangeIds();
     if (!lostBuilds.isEmpty()) {
       var changeIds = lostBuilds.stream().map(lost -> List.copyOf(lost.getChangeIdsList()));
       return adjusted.addAllChangeIds(BuildLedger.intersectChangeIds(changeIds)).build();
     }
-    if (logged == null || (permitsAnyVersion() && !logged.getPositionKeys())) {
+    // An SDK of 0.3.0 ignores the choices, but takes version 0 of a change that is not listed.
+    boolean needsList = current.getProtocolVersion() < 4 && listChoices().containsValue(0);
+    if (logged == null ? !needsList : permitsAnyVersion() && !logged.getPositionKeys()) {
       return null;
     }
     Map<String, Integer> versions =
@@ -158,7 +165,10 @@ public final class RestoredVersions {
       return ("Version %d of change \"%s\" is chosen for restored runs, but build \"%s\" selected %d."
               + " Deploy code that has that version, with an SDK from 0.4.0 on, or choose another with 'mailrun versions set'")
           .formatted(
-              policy.getChosenVersionsOrThrow(changeId), changeId, buildId, marker.getValue());
+              policy.getChosenVersionsOrThrow(changeId),
+              changeId,
+              current.getBuildId(),
+              marker.getValue());
     }
     List<String> builds =
         sourceBuilds.stream()
