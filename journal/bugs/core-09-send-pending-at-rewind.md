@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: CHILD-2.
 
-Status: fixed
+Status: fixed. In 0.4.0, [binding sends to instances](../deliveries-by-instance.md) replaces the rules below, and a receiver that starts during the call may get the event
 
 ## How it showed
 
@@ -47,4 +47,4 @@ later may need no rewind, and its earlier runs would not be found.
 
 **Still open.** The send reaches such a run if the sender's partition needed no rewind, because the correction exceeded its idle time by
 at most 1 s, or if the epoch changes again before the delivery. Different epochs alone are no order, since nodes that start together
-briefly have two. Expected to fail: `DeliveryFenceTest.receiverThatStartsAfterACorrectionWithoutARewindIsNotFoundByAnEarlierSend`.
+briefly have two. It was expected to fail: `DeliveryFenceTest.receiverThatStartsAfterACorrectionWithoutARewindIsNotFoundByAnEarlierSend`.

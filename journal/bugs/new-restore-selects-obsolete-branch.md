@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 8bf1b795. ea95f00 does not have it.
 
-Status: fixed if the backup names only the build that restores the run, and otherwise open
+Status: fixed in 0.4.0 by [certain or chosen versions](../restored-versions.md). The rest of this note describes 0.3.0
 
 **Promise.** A run that has not passed a `getVersion` call records the latest version, and no run executes both branches (DEPLOY-2, DEPLOY-3).
 After a restore, a step runs again with the same idempotency key (BACKUP-5).
@@ -28,7 +28,7 @@ The record's `backup_builds` names the builds that may have had its task, but de
 and so does that of the opposite case.
 
 **Still open.** A backup of version 1 or 2 names no build, and neither does one that is taken while no build is active. Either choice can be wrong
-for it, and it keeps version 0. Expected to fail: `BuildLedgerTest.restoredRunHasNoEarlierBuildsIfTheOnlyBuildWasInactive`.
+for it, and it keeps version 0. It was expected to fail: `BuildLedgerTest.restoredRunHasNoEarlierBuildsIfTheOnlyBuildWasInactive`.
 
 **Second fix.** Another build with the same change got version 0 too. A backup now lists the changes that all its builds are known to have,
 up to 2,048 characters in each runnable run. `BuildLedgerTest.restoredRunListsTheChangesThatAllBuildsOfTheBackupHave` failed without it.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 138f7b7.
 
-Status: fixed
+Status: fixed. In 0.4.0, [certain or chosen versions](../restored-versions.md) replace this fix
 
 ## Promise broken
 

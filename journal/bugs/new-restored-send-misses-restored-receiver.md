@@ -2,7 +2,7 @@
 
 Found by a model that read the code, at 8bf1b795. It was shown in the engine only.
 
-Status: fixed
+Status: fixed. In 0.4.0, [binding sends to instances](../deliveries-by-instance.md) replaces this fix
 
 ## Promise
 

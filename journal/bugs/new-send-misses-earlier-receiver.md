@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 5edcf149. It is a regression of 9cdf18ad.
 
-Status: fixed if a node that kept running sets the sender's partition back, and otherwise open
+Status: fixed in 0.4.0 by [binding sends to instances](../deliveries-by-instance.md). The rest of this note describes 0.3.0
 
 ## Promise
 
@@ -59,7 +59,7 @@ About 5 bytes in the first entries of such an epoch, in the partition's metadata
 ## Still open
 
 A restarted leader has measured nothing. With the prototype, all 22 sends were refused if the script restarted the two nodes in place of their last resumption.
-`DeliveryFenceTest.sendOfAPartitionThatMissedACorrectionFindsAnEarlierReceiver` is expected to fail.
+`DeliveryFenceTest.sendOfAPartitionThatMissedACorrectionFindsAnEarlierReceiver` was expected to fail; `AddresseesTest` replaces it.
 
 If the machines reboot, no rule at the delivery can be right. Take these histories of five nodes:
 

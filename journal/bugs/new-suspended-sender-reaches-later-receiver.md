@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at f0b90f57. 8bf1b795 has it too. ea95f00 was not run.
 
-Status: open
+Status: closed in 0.4.0 by [binding sends to instances](../deliveries-by-instance.md). A receiver that starts during the call may now get the event
 
 **Promise.** CHILD-2.
 
@@ -21,4 +21,4 @@ After the rewind, the correction that `NodeTime` measures would also be too smal
 **Proposed fix.** Store the epoch of the commit with the send, so that the receiver can defer an attempt from another epoch.
 That was not tried.
 
-**Test.** `SendAcrossCorrectionTest.sendOfSuspendedNodesMissesALaterReceiver` is expected to fail.
+**Test.** `SendAcrossCorrectionTest.sendOfSuspendedNodesMissesALaterReceiver` was expected to fail. `answerToASendOfSuspendedNodesMatchesALaterReceiver` replaces it.

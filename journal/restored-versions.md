@@ -1,0 +1,62 @@
+# A restore never guesses a version
+
+## Problem
+
+After a backup, its cluster goes on. A run may pass `getVersion` there and execute a branch, and that marker is lost with the cluster. 0.3.0 guessed it:
+version 0 for a run that was runnable in the backup, unless the backup named only the restoring build, and the latest version for any other run. Each
+fix made [one case](bugs/new-restored-run-executes-both-branches.md) right and [its opposite](bugs/new-restore-selects-obsolete-branch.md) wrong. Runs that
+were waiting were not considered at all, although they are nearly all of a backup.
+
+## Who must know
+
+| Option | Result |
+|---|---|
+| Only the runs that are runnable in the backup | Planted: 21 of 60 seeds of `restored-versions` executed two branches |
+| Only while the timeouts are held | Not built. A run can sleep past the release. The scenario releases the hold before it chooses |
+| The runs in the backup, but not the children that they start again | Planted: 32 of 60 |
+| Every restored run and its descendants, until an operator ends it | Chosen. Without any check, 42 of 60 fail |
+
+The price is that a change deployed later parks restored runs too, until `mailrun versions set` or `end`. No expiry can replace that command: only the operator knows
+how far the old cluster came.
+
+## What is certain
+
+The proposal was the latest version on the backup's only build, or if all its builds had that version. The second half is wrong for two builds. A partition learns
+that a build has a change only when that build records it there. If one of two such builds loses a task after the backup, the other gives version 0 in that partition.
+So with several last builds nothing is certain, and each change needs a choice.
+
+A lost task gives version 0 by itself only if its build has left. The first draft counted every loss. But stopping the workers for a backup loses tasks on the very build
+that resumes them, and that build takes its latest version.
+
+A partition knows only the builds that got its tasks, and an idle one remembers a build from weeks ago. So the backup combines all partitions: the active builds, or else
+those that became inactive last. That needed the time of the deactivation in the ledger, and keeping a last build that has lost no task.
+
+A backup of a restored cluster has runs that depend on two sets of builds. Each keeps the earlier backup's only build, and is certain only if the two agree.
+Marking them all uncertain was simpler, but would park runs in the common case of one build and a restored state that nobody needed to end.
+
+## Where it is decided
+
+| Option | Result |
+|---|---|
+| In the SDK | A worker of 0.3.0 would go on guessing |
+| The leader rewrites the marker in the commit | It needs no SDK at all. But a commit's status value may have been set before the marker or in the wrong branch, and either keeping or dropping it can be wrong |
+| The SDK applies the choice, and the leader checks every marker | Chosen |
+
+The check is enough because a worker commits a version before any step of its branch. The leader records the steps before the marker and parks the run. It does not count that as a
+lost task, which would give version 0 on the next build. A worker of 0.3.0 ignores the choice. It takes its latest version, or 0 if the task lists earlier builds, so the leader
+steers it to either, and parks the run for a version in between.
+
+The choices are cluster settings, so one commit orders them and `versions set` answers once every partition has applied it. The builds go to each partition with the last
+step of the restore instead, because a leader compares the settings for every entry.
+
+The export of the changes that a runnable run's builds had in common is needless now, and remains only for version 3. The builds' IDs are still exported,
+because they decide whether a `catch` may see a decoding error.
+
+## What remains
+
+A backup cannot show a deploy or rollback that followed it. `rollbackAfterTheBackupIsInvisibleToTheBuildOfTheBackup` has that history: the source gives 0, and the
+restore gives 1 on the backup's build. On the build that really ran last, the run parks or has no call. Hence the rule to restore with that build.
+
+## Cost
+
+Three bytes in each restored run, and one more log entry for each partition when a build's first marker was 0. A commit in a cluster that is not restored pays one test of a flag.
