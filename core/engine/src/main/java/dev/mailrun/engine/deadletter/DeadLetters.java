@@ -169,7 +169,7 @@ public final class DeadLetters {
     return source.getDecodeFailure().getCompletedSteps();
   }
 
-  public static CommandResult acknowledgeDeadLetter(Run run, long sequence, LogContext context) {
+  static CommandResult acknowledgeDeadLetter(Run run, long sequence, LogContext context) {
     StoredEvent letter = findDeadLetter(run, sequence);
     if (letter == null) {
       return createNotFound(run, sequence);

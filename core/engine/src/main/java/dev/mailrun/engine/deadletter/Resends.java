@@ -55,7 +55,7 @@ public final class Resends {
   }
 
   /** Returns OK while the re-send is pending, and afterwards the answer of the target. */
-  public static CommandResult applyResend(Run run, ResendDeadLetter request, LogContext context) {
+  static CommandResult applyResend(Run run, ResendDeadLetter request, LogContext context) {
     StoredEvent letter = DeadLetters.findDeadLetter(run, request.getSequence());
     if (letter == null) {
       return DeadLetters.createNotFound(run, request.getSequence());

@@ -32,7 +32,7 @@ public final class IndexEntries {
   private final RunStatus status;
   private final long startedAt;
 
-  /** The index time and then the group of the entry in each due index of the schema. */
+  /** The index time of the entry in each due index of the schema, and then the groups. */
   private final long[] dueValues;
 
   /** Has only the tables in which the run has rows. */
@@ -44,14 +44,16 @@ public final class IndexEntries {
     workflow = run == null ? "" : run.record.getWorkflow();
     status = run == null || !run.isVisible() ? RUN_STATUS_UNSPECIFIED : run.getStatus();
     startedAt = run == null ? 0 : run.record.getStartedAt();
-    dueValues = new long[2 * schema.dueIndexes.length];
+    dueValues = new long[schema.valueCount];
     for (int position = 0; position < schema.dueIndexes.length; position++) {
       RunIndex.ByDueTime index = schema.dueIndexes[position];
       long dueTime =
           run == null ? ABSENT : PartitionClock.toIndexTime(run.record, index.deriveDueTime(run));
-      dueValues[2 * position] = dueTime;
-      dueValues[2 * position + 1] =
-          run == null || dueTime == ABSENT ? RunIndex.ByDueTime.NO_GROUP : index.deriveGroup(run);
+      dueValues[position] = dueTime;
+      if (schema.groupPositions[position] >= 0) {
+        dueValues[schema.groupPositions[position]] =
+            run == null || dueTime == ABSENT ? RunIndex.ByDueTime.NO_GROUP : index.deriveGroup(run);
+      }
     }
     rowsByTable = run == null ? Map.of() : deriveRows(schema, run);
   }
@@ -78,11 +80,16 @@ public final class IndexEntries {
   }
 
   public long getDueTime(Table index) {
-    return dueValues[2 * schema.getDuePosition(index)];
+    return dueValues[schema.getDuePosition(index)];
   }
 
   public int getGroup(Table index) {
-    return (int) dueValues[2 * schema.getDuePosition(index) + 1];
+    return getGroupAt(schema.getDuePosition(index));
+  }
+
+  private int getGroupAt(int position) {
+    int groupPosition = schema.groupPositions[position];
+    return groupPosition < 0 ? RunIndex.ByDueTime.NO_GROUP : (int) dueValues[groupPosition];
   }
 
   public Map<ByteString, ByteString> getRows(Table index) {
@@ -101,10 +108,10 @@ public final class IndexEntries {
   public Set<Table> listChangedDueIndexes(IndexEntries previous, List<Table> renewedIndexes) {
     Set<Table> changed = EnumSet.noneOf(Table.class);
     for (int position = 0; position < schema.dueIndexes.length; position++) {
-      long dueTime = dueValues[2 * position];
+      long dueTime = dueValues[position];
       Table table = schema.getDueTables().get(position);
       if (dueTime != ABSENT
-          && (dueTime != previous.dueValues[2 * position] || renewedIndexes.contains(table))) {
+          && (dueTime != previous.dueValues[position] || renewedIndexes.contains(table))) {
         changed.add(table);
       }
     }
@@ -113,7 +120,7 @@ public final class IndexEntries {
 
   /** Reads one value of each object that every instance has. */
   public long touchObjects() {
-    return dueValues[0] + dueValues[dueValues.length - 1];
+    return dueValues[dueValues.length - 1];
   }
 
   /** Adds the writes that turn the keys of {@code stored} into the keys of these entries. */
@@ -121,10 +128,10 @@ public final class IndexEntries {
     // The run may have been deleted and started again since the last checkpoint.
     boolean replaced = stored.startedAt != startedAt || !stored.workflow.equals(workflow);
     for (int position = 0; position < schema.dueIndexes.length; position++) {
-      int group = (int) dueValues[2 * position + 1];
+      int group = getGroupAt(position);
       if (replaced
-          || stored.dueValues[2 * position] != dueValues[2 * position]
-          || stored.dueValues[2 * position + 1] != group) {
+          || stored.dueValues[position] != dueValues[position]
+          || stored.getGroupAt(position) != group) {
         replaceKey(
             schema.getDueTables().get(position),
             stored.encodeDueKey(position, runKey),
@@ -164,7 +171,7 @@ public final class IndexEntries {
   }
 
   private byte @Nullable [] encodeDueKey(int position, byte[] runKey) {
-    long dueTime = dueValues[2 * position];
+    long dueTime = dueValues[position];
     return dueTime == ABSENT
         ? null
         : DueIndex.encodeKey(

@@ -8,6 +8,13 @@ import java.util.List;
 public final class IndexSchema {
   final RunIndex.ByDueTime[] dueIndexes;
   final RunIndex.ByKey[] keyIndexes;
+
+  /** Where the group of each due index follows the due times, or -1 if that index has no groups. */
+  final int[] groupPositions;
+
+  /** The number of due times and groups of a run. */
+  final int valueCount;
+
   private final List<Table> dueTables;
   private final int[] duePositionsByTable = new int[Table.values().length];
 
@@ -21,6 +28,12 @@ public final class IndexSchema {
         Arrays.stream(indexes)
             .filter(RunIndex.ByKey.class::isInstance)
             .toArray(RunIndex.ByKey[]::new);
+    groupPositions = new int[dueIndexes.length];
+    int count = dueIndexes.length;
+    for (int position = 0; position < dueIndexes.length; position++) {
+      groupPositions[position] = dueIndexes[position].hasGroups() ? count++ : -1;
+    }
+    valueCount = count;
     dueTables = Arrays.stream(dueIndexes).map(RunIndex::getTable).toList();
     Arrays.setAll(duePositionsByTable, ordinal -> dueTables.indexOf(Table.values()[ordinal]));
   }

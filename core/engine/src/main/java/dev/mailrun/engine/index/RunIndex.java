@@ -25,7 +25,12 @@ public sealed interface RunIndex {
      */
     long deriveDueTime(Run run);
 
-    /** Returns the value of the entry, by which the leader divides its attention. */
+    /** Returns whether entries have a value, by which the leader divides its attention. */
+    default boolean hasGroups() {
+      return false;
+    }
+
+    /** Returns that value. */
     default int deriveGroup(Run run) {
       return NO_GROUP;
     }

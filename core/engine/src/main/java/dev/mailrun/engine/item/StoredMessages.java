@@ -10,7 +10,7 @@ public final class StoredMessages {
   private StoredMessages() {}
 
   /** Opens an input whose {@code bytes} fields refer to {@code bytes} instead of copying it. */
-  public static CodedInputStream openInput(ByteString bytes) {
+  static CodedInputStream openInput(ByteString bytes) {
     CodedInputStream input = bytes.newCodedInput();
     input.enableAliasing(true);
     return input;

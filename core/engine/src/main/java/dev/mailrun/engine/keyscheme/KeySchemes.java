@@ -42,7 +42,7 @@ public final class KeySchemes {
     }
   }
 
-  public static boolean allowsOccurrence(Run run) {
+  static boolean allowsOccurrence(Run run) {
     return run.record.getOccurrenceKeysAllowed()
         || run.record.getKeyScheme() == KEY_SCHEME_OCCURRENCE;
   }

@@ -81,7 +81,7 @@ public final class Lifecycle {
         .build();
   }
 
-  public static CommandResult cancelRun(Run run, CancelRun cancel, long now) {
+  static CommandResult cancelRun(Run run, CancelRun cancel, long now) {
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);
     }
@@ -99,7 +99,7 @@ public final class Lifecycle {
     return RunResults.createSuccess(run);
   }
 
-  public static CommandResult terminateRun(Run run, TerminateRun terminate, LogContext context) {
+  static CommandResult terminateRun(Run run, TerminateRun terminate, LogContext context) {
     long now = context.now();
     if (run.isClosed()) {
       return RunResults.createRunClosed(run);

@@ -15,7 +15,7 @@ import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.RunDescription;
 
 /** Describes runs and events for the handlers of queries. */
-public final class RunQueries {
+final class RunQueries {
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_PAGE_SIZE = 1000;
 

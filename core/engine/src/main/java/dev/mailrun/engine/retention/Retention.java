@@ -47,7 +47,7 @@ public final class Retention {
     }
   }
 
-  public static long getPurgeTime(Run run) {
+  static long getPurgeTime(Run run) {
     return run.record.hasPurgeAt() ? run.record.getPurgeAt() : Long.MAX_VALUE;
   }
 
@@ -85,7 +85,7 @@ public final class Retention {
    * Does the work that is due at the log time {@code now}, and returns whether only the record
    * remains to be deleted.
    */
-  public static boolean purgeRun(Run run, long now, LogContext context) {
+  static boolean purgeRun(Run run, long now, LogContext context) {
     RunRecord.Builder record = run.record;
     if (context.rules().deletesSmallRunsAtOnce()
         && run.hasOnlyRecordKey()

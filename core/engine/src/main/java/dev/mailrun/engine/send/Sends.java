@@ -30,18 +30,17 @@ import org.jspecify.annotations.Nullable;
 public final class Sends {
   private Sends() {}
 
-  public static boolean isRunToRun(SendEvent send) {
+  static boolean isRunToRun(SendEvent send) {
     return send.getDeliveryStamp() != 0;
   }
 
   /** Returns whether {@code send} makes a follow-up run runnable even if it is not accepted. */
-  public static boolean endsForwarding(SendEvent send, LogContext context) {
+  static boolean endsForwarding(SendEvent send, LogContext context) {
     return send.getRemainingForwardCount() == 1 && context.rules().endsForwardingOnRefusal();
   }
 
   /** Applies the send of {@code command}, which has just started the run if {@code isNewRun}. */
-  public static CommandResult applySend(
-      Run run, Command command, boolean isNewRun, LogContext context) {
+  static CommandResult applySend(Run run, Command command, boolean isNewRun, LogContext context) {
     SendEvent send = command.getSend();
     long targetInstanceId = send.getTargetInstanceId();
     if (targetInstanceId != 0 && targetInstanceId != run.record.getInstanceId()) {
@@ -91,8 +90,7 @@ public final class Sends {
   }
 
   /** Returns a refusal if {@code send} does not fit a run that already uses {@code usedBytes}. */
-  public static @Nullable CommandResult checkQuota(
-      long usedBytes, SendEvent send, LogContext context) {
+  static @Nullable CommandResult checkQuota(long usedBytes, SendEvent send, LogContext context) {
     PartitionPolicy policy = context.policy();
     int reservedBytes =
         context.rules().reservesPrecedingBytes() ? Math.max(send.getPrecedingBytes(), 0) : 0;

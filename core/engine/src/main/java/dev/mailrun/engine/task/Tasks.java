@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * a stale worker. Sends change none of them, so an arriving event never fails a commit.
  */
 public final class Tasks {
-  public static final CommandResult TASK_LOST =
+  static final CommandResult TASK_LOST =
       Results.create(RESULT_CODE_TASK_LOST, "The run has moved past the position of the task");
 
   /** Smaller than a page of a query, because commands wait behind the reads of a task. */
@@ -101,7 +101,7 @@ public final class Tasks {
         : new ItemPrefetch(handle, BlockGroups.encodeSealedHistory(run.record), operation);
   }
 
-  public static CommandResult failTask(Run run, FailTask failure, LogContext context) {
+  static CommandResult failTask(Run run, FailTask failure, LogContext context) {
     if (!isCurrent(run, failure.getInstanceId(), failure.getGeneration(), failure.getPosition())) {
       return TASK_LOST;
     }
@@ -124,7 +124,7 @@ public final class Tasks {
     record.clearDecodeFailureBuilds().addAllDecodeFailureBuilds(builds);
   }
 
-  public static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
+  static CommandResult commitTask(Run run, CommitTask commit, LogContext context) {
     if (!isCurrent(run, commit.getInstanceId(), commit.getGeneration(), commit.getPosition())) {
       return RepeatedCommits.answerOutdatedCommit(run, commit);
     }

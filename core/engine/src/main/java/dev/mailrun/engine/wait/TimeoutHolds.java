@@ -37,7 +37,7 @@ public final class TimeoutHolds {
     return isHeld(run, run.record.getOpenWaitOrBuilder(), context);
   }
 
-  public static CommandResult setHold(Run run, SetTimeoutHold command, LogContext context) {
+  static CommandResult setHold(Run run, SetTimeoutHold command, LogContext context) {
     List<Long> tokens = run.record.getTimeoutHoldTokensList();
     if (command.getRequestToken() != 0 && tokens.contains(command.getRequestToken())) {
       return RunResults.createSuccess(run);

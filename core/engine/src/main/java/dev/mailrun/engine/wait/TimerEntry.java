@@ -21,11 +21,11 @@ public final class TimerEntry {
   private TimerEntry() {}
 
   /** Returns the time of the entry, or {@link Long#MAX_VALUE}. */
-  public static long getDueTime(Run run) {
+  static long getDueTime(Run run) {
     return isEarly(run) ? run.record.getEarlyTimerAt() : run.getDeadline();
   }
 
-  public static boolean isEarly(Run run) {
+  static boolean isEarly(Run run) {
     return run.record.getEarlyTimerAt() != 0;
   }
 
@@ -54,7 +54,7 @@ public final class TimerEntry {
   }
 
   /** Returns the group that the entry has as its value, or {@code NO_GROUP}. */
-  public static int getGroup(Run run) {
+  static int getGroup(Run run) {
     if (run.record.getTimerHasWorkflowHash()) {
       return run.record.getWorkflow().hashCode() & 0xFF;
     }
@@ -74,7 +74,7 @@ public final class TimerEntry {
    * A leader serves the timeouts of all groups in turn. So a storm delays neither other workflows,
    * nor the much shorter or longer waits of its own.
    */
-  public static int computeGroup(RunRecord.Builder record) {
+  static int computeGroup(RunRecord.Builder record) {
     long durationMillis = record.getOpenWait().getDeadline() - record.getOpenWait().getOpenedAt();
     int magnitude = Long.numberOfLeadingZeros(Math.max(durationMillis, 0));
     // The multiplier separates names that differ in their last character from other magnitudes.

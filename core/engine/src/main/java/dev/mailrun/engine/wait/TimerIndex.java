@@ -24,6 +24,11 @@ public final class TimerIndex implements RunIndex.ByDueTime {
   }
 
   @Override
+  public boolean hasGroups() {
+    return true;
+  }
+
+  @Override
   public int deriveGroup(Run run) {
     return TimerEntry.getGroup(run);
   }
