@@ -39,8 +39,14 @@ receiver's position is a slot and an index, which is what resuming needs. Resumi
 
 ## Results
 
-Three real nodes on three shared cores held 3 GiB of payloads, and took 32 MiB/s of sends while one was refilled. That took 53 s with 0.3.0 (one run), and 59 and 64 s with
-this change. Some of that is expected, since data that arrives in later ranges is now copied under the rate limit. The largest WAL was 353 MiB with both, so this
-run does not show the gain; `RefillTest` does, with a leader whose disk is too small. Latency during a transfer was not measured.
+Three real nodes on three shared cores held 3 GiB of payloads, and took 32 MiB/s of sends while one was refilled. Each figure is one run.
+
+| Sends | Refill with 0.3.0 | Now | Largest WAL with 0.3.0 | Now |
+|---|---|---|---|---|
+| Compressible | 53 s | 59 s, 64 s | 353 MiB | 353 MiB |
+| Random | 52 s | 62 s | 1,505 MiB | 1,121 MiB |
+
+The refill is slower, presumably because data that arrives in later ranges is now copied under the rate limit. The disks had space to spare, so the leader still
+kept 1 GiB for a voter that is behind. `RefillTest` covers a leader without that space. Latency during a transfer was not measured.
 
 The simulator's `refill` scenario abandons a range in most seeds. With the held changes dropped on purpose, 20 of 20 seeds fail.
