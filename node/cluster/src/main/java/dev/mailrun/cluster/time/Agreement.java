@@ -123,28 +123,12 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
 
   /**
    * Sets the possible lag to the time that {@code quorum} wall clocks have not passed. A suspension
-   * can make a steady clock lag, but leaves its wall clock right.
+   * can make a steady clock lag, but leaves its wall clock right. No single clock bounds the lag,
+   * because a node whose two clocks match may have had both stopped.
    */
   private Agreement coverWallClocks(List<PeerSample> samples, int quorum) {
     long upperBound = OffsetRange.combine(listWalls(samples, time), quorum).upper();
-    return new Agreement(time, range, upperBound - range.upper(), wallRange)
-        .limitPossibleLag(samples, time);
-  }
-
-  /**
-   * A node whose two clocks both match the agreement was not suspended, so its wall clock is a
-   * bound by itself. That keeps the lag at 0 when one of two survivors has a wrong wall clock.
-   */
-  Agreement limitPossibleLag(List<PeerSample> samples, long now) {
-    OffsetRange current = getRange(now);
-    long lag = possibleLag;
-    for (PeerSample sample : samples) {
-      OffsetRange wall = sample.getWallOffset(now);
-      if (sample.hasSynchronized() && !sample.hasWallStepped() && wall.overlaps(current)) {
-        lag = Math.min(lag, wall.upper() - current.upper());
-      }
-    }
-    return new Agreement(time, range, Math.max(lag, 0), wallRange);
+    return new Agreement(time, range, Math.max(upperBound - range.upper(), 0), wallRange);
   }
 
   /**

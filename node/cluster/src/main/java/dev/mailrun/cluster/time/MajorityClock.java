@@ -538,7 +538,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       }
     }
     if (held != null) {
-      held = held.narrowToWallClocks(clocks, maxSkew, now).limitPossibleLag(clocks, now);
+      held = held.narrowToWallClocks(clocks, maxSkew, now);
       if (tryAcceptAgreement(held)) {
         steadyClock.onAgreement(held);
       }

@@ -7,8 +7,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.time.ClockSimulation.Node;
-import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,29 +42,32 @@ class SuspensionTest {
   }
 
   @Test
-  void possibleLagEndsWhenWrongStepIsCorrected() {
+  void possibleLagEndsWhenAMajorityOfWrongStepsIsCorrected() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.nodes.forEach(node -> node.stepWallClock(ofHours(1)));
     cluster.advance(ofSeconds(2));
     assertThat(getPossibleLagMillis(cluster.getNode(1))).isBetween(3_599_990L, 3_600_010L);
 
-    cluster.getNode(0).stepWallClock(ofHours(-1));
+    cluster.nodes.subList(0, 2).forEach(node -> node.stepWallClock(ofHours(-1)));
     cluster.advance(ofSeconds(2));
-    assertThat(getPossibleLagMillis(cluster.getNode(1))).isLessThanOrEqualTo(1);
+    assertThat(cluster.nodes).allMatch(node -> getPossibleLagMillis(node) == 0);
   }
 
+  /** The other survivor may instead have had both clocks stopped during a suspension of both. */
   @Test
-  void wrongClockOfOneOfTwoSurvivorsIsNoPossibleLag() {
+  void wrongClockOfOneOfTwoSurvivorsIsOnlyAPossibleLagUntilTheThirdNodeReturns() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.getNode(2).kill();
     cluster.advance(ofSeconds(10));
     cluster.getNode(0).stepWallClock(ofHours(1));
+    cluster.advance(ofSeconds(2));
 
-    for (Duration delay : List.of(ofSeconds(2), ofHours(1))) {
-      cluster.advance(delay);
-      assertThat(getPossibleLagMillis(cluster.getNode(0))).isLessThanOrEqualTo(1);
-      assertThat(getPossibleLagMillis(cluster.getNode(1))).isLessThanOrEqualTo(1);
-    }
+    cluster.assertAccurateFor(ofMinutes(10), TIGHT_MILLIS + 3);
+    assertThat(getPossibleLagMillis(cluster.getNode(1))).isBetween(3_599_990L, 3_600_010L);
+
+    cluster.getNode(2).start();
+    cluster.advance(ofSeconds(2));
+    assertThat(cluster.nodes).allMatch(node -> getPossibleLagMillis(node) == 0);
   }
 
   @ParameterizedTest

@@ -221,7 +221,6 @@ class WorkerTimeTest {
   }
 
   @Test
-  @ExpectedToFail("A peer whose clocks both stopped counts as proof that nothing lags")
   void possibleLagCoversAPeerWhoseClocksBothStoppedWithoutAWitness() {
     suspendBesidePeerWithSlowWallClock().assertLagCoveredFor(ofSeconds(5));
   }
