@@ -2,7 +2,7 @@
 
 A lead of an earlier review. A developer, a model, reproduced it in `ClockSimulation`, and not on real processes. Promise: TIME-4.
 
-Status: fixed
+Status: fixed in 0.4.0 by [explicit corrections](../explicit-time-corrections.md): readings of a lower epoch are ignored. The rest of this note describes 0.3.0.
 
 **How it showed.** Time was set back by an hour while one node was cut off. That node rejoined and took the corrected time, but all nodes took its epoch.
 A worker's bound from before the correction then confirmed a wrong step of the wall clocks, and time was an hour ahead at once.

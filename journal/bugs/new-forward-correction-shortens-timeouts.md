@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: fixed
+Status: fixed. Since 0.4.0, nodes that restart with slow clocks wait; see [explicit corrections](../explicit-time-corrections.md). The rest of this note describes 0.3.0.
 
 ## Promise
 

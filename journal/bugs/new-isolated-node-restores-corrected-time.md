@@ -2,7 +2,7 @@
 
 Found by a model, from a tester's lead, in `ClockSimulation`. Promises: P6, TIME-9.
 
-Status: fixed if that node's wall clock was corrected and a corrected peer answers
+Status: fixed in 0.4.0 by [explicit corrections](../explicit-time-corrections.md): readings of a lower epoch are ignored. The rest of this note describes 0.3.0.
 
 **How it showed.** Cluster time was an hour ahead. One of three nodes was cut off and kept running, contrary to the documented
 procedure, while the others restarted with right clocks. If it rejoined while another node was down or starting, time was an hour ahead again.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 99ee0a30.
 
-Status: fixed unless all sampled machines reboot
+Status: fixed in 0.4.0 by [explicit corrections](../explicit-time-corrections.md), after which corrected time is no possible lag. The rest of this note describes 0.3.0.
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: fixed in part
+Status: fixed in 0.4.0 by [explicit corrections](../explicit-time-corrections.md), after which corrected time is no possible lag. The rest of this note describes 0.3.0.
 
 ## Promise
 

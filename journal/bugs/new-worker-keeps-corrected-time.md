@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at dfe7d841, which introduced it.
 
-Status: fixed, apart from [a reboot of all machines](new-outage-after-correction.md#what-remains)
+Status: fixed. Since 0.4.0, a worker drops its bound at each of the [explicit corrections](../explicit-time-corrections.md). The rest of this note describes 0.3.0.
 
 ## Promise
 

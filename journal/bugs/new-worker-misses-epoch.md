@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7e28daf0.
 
-Status: open
+Status: fixed in 0.4.0 by [explicit corrections](../explicit-time-corrections.md): a restart begins no epoch. The rest of this note describes 0.3.0.
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, on ea95f00.
 
-Status: fixed if a worker keeps running; open otherwise.
+Status: fixed in 0.4.0 by [confirmed deadlines](../confirmed-deadlines.md), also without a worker. The rest of this note describes 0.3.0.
 
 | Case | Cause | Now |
 |---|---|---|

@@ -25,7 +25,7 @@ public final class StubClusterClock implements ClusterClock {
     for (UpperBoundRequest request : List.copyOf(requests)) {
       if (request.nodeId == nodeId) {
         requests.remove(request);
-        listener.onUpperBound(nodeId, request.round);
+        listener.acceptUpperBound(nodeId, request.round);
       }
     }
   }

@@ -24,6 +24,12 @@ public class LogClock implements PartitionClock {
   /** If log time is less far ahead, it pauses instead. */
   private static final long REWIND_THRESHOLD_MILLIS = 1_000;
 
+  /**
+   * The counter overstates a catch-up by about the width of a healthy interval, so the end of a lag
+   * that was none counts a little. This much is part of the deadline, and postpones no timeout.
+   */
+  static final long COUNTING_ERROR_MILLIS = 10;
+
   protected final RewindState rewinds;
   private final CatchUpState catchUp;
   private final long now;
@@ -131,14 +137,19 @@ public class LogClock implements PartitionClock {
       wait.setDeadline(Math.min(now, maxDeadline));
       return;
     }
-    long marginMillis = Math.min(possibleLagMillis, CatchUpCounter.TOLERANCE_MILLIS);
+    long marginMillis =
+        Math.min(possibleLagMillis, CatchUpCounter.TOLERANCE_MILLIS + getCountingErrorMillis());
     long deadline = Millis.addSaturated(latest + marginMillis, wait.getTimeoutMs());
     wait.setDeadline(Math.min(deadline, maxDeadline));
     long lagMillis = getMaxCatchUpMillis();
     if (lagMillis > marginMillis && deadline < maxDeadline) {
       wait.setPossibleLagMs(Math.min(lagMillis - marginMillis, maxDeadline - deadline))
-          .setTotalCatchUpMs(catchUp.getTotalMs());
+          .setTotalCatchUpMs(catchUp.getTotalMs() + getCountingErrorMillis());
     }
+  }
+
+  protected long getCountingErrorMillis() {
+    return COUNTING_ERROR_MILLIS;
   }
 
   /** Returns how far log time may still catch up. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatchUpTest extends EngineTestBase {
   private static final long LAG_MILLIS = 3_600_000;
   private static final long TIMEOUT_MILLIS = 5_000;
+  private static final long MARGIN_MILLIS = TOLERANCE_MILLIS + LogClock.COUNTING_ERROR_MILLIS;
   private static final long ENTRY_INTERVAL_MILLIS = 10;
 
   @BeforeEach
@@ -31,7 +32,7 @@ class CatchUpTest extends EngineTestBase {
   void timeoutDoesNotWaitForTheEndOfTheLag() {
     run.openWait(createWait("a").setTimeoutMs(500));
 
-    assertThat(measureTimeout(() -> {})).isEqualTo(500 + TOLERANCE_MILLIS);
+    assertThat(measureTimeout(() -> {})).isEqualTo(500 + MARGIN_MILLIS);
   }
 
   @Test
@@ -73,10 +74,21 @@ class CatchUpTest extends EngineTestBase {
   }
 
   @Test
+  void roundingAtTheEndOfALagThatWasNonePostponesNoTimeout() {
+    run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    partition.now += 100;
+
+    partition.engine.beginBatch(
+        CommandBatch.newBuilder().setEarliest(partition.now).setElapsedMs(94).build());
+
+    assertThat(run.describe().getOpenWait().getPostponedMs()).isZero();
+  }
+
+  @Test
   void workerCannotPostponeATimeout() {
     run.openWait(createWait("a").setTimeoutMs(500).setPostponedMs(LAG_MILLIS));
 
-    assertThat(measureTimeout(() -> {})).isEqualTo(500 + TOLERANCE_MILLIS);
+    assertThat(measureTimeout(() -> {})).isEqualTo(500 + MARGIN_MILLIS);
   }
 
   @Test
@@ -104,7 +116,7 @@ class CatchUpTest extends EngineTestBase {
     run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
 
     assertThat(measureTimeout(() -> partition.possibleLagMillis ^= 32))
-        .isEqualTo(TIMEOUT_MILLIS + TOLERANCE_MILLIS);
+        .isEqualTo(TIMEOUT_MILLIS + MARGIN_MILLIS);
   }
 
   @Test

@@ -77,6 +77,11 @@ final class EarlierClock extends LogClock {
     return super.isLagPossible() || getRewoundMillis() > 0;
   }
 
+  @Override
+  protected long getCountingErrorMillis() {
+    return 0;
+  }
+
   /** Slow clocks also lack the unknown time since the highest log time was reached. */
   @Override
   protected long getMaxCatchUpMillis() {

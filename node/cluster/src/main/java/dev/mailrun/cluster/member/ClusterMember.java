@@ -67,7 +67,7 @@ public final class ClusterMember {
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private LoadSource loadSource = _ -> 0;
   private ClientProber clientProber = (_, _) -> () -> {};
-  private ClusterClock.UpperBoundListener upperBoundListener = (_, _) -> {};
+  private ClusterClock.UpperBoundListener upperBoundListener = (_, _) -> false;
   private @Nullable Topology topology;
   private @Nullable JoinedMember joined;
   private @Nullable ForwarderVerifier forwarderVerifier;
@@ -354,7 +354,7 @@ public final class ClusterMember {
             partitionFactory);
     joined
         .getClock()
-        .setUpperBoundListener((id, round) -> upperBoundListener.onUpperBound(id, round));
+        .setUpperBoundListener((id, round) -> upperBoundListener.acceptUpperBound(id, round));
     joined.start(new PeerProbe(environment.loop(), seedClient, store, settings.seedAddresses()));
   }
 

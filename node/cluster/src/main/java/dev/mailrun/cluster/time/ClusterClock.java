@@ -43,10 +43,10 @@ public interface ClusterClock {
   /** Receives the answers to {@link #requestUpperBound}. */
   interface UpperBoundListener {
     /**
-     * For the next 3 s, each interval with its possible lag reaches a bound that {@code nodeId} has
-     * read since the request.
+     * Returns whether a deadline needs the answer. If so, each interval of the next 3 s reaches,
+     * with its possible lag, a bound that {@code nodeId} has read since the request.
      */
-    void onUpperBound(int nodeId, long round);
+    boolean acceptUpperBound(int nodeId, long round);
   }
 
   /**

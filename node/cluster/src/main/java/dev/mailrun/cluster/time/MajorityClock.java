@@ -98,7 +98,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private final long firstSession;
 
   private long lastRound;
-  private UpperBoundListener upperBoundListener = (_, _) -> {};
+  private UpperBoundListener upperBoundListener = (_, _) -> false;
 
   /** Creates a clock that is unconfirmed until started. */
   public MajorityClock(
@@ -142,6 +142,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     long lag = agreement.possibleLag();
     boolean isLagLikely = steadyClock.mayLag() || steadyClock.isAheadOf(range);
     long coveredLag = isLagLikely && lag <= Agreement.MAX_SHORT_LAG_NANOS ? lag : 0;
+    coveredLag = Math.max(coveredLag, peerBounds.computeExtension(range, now));
     long maxLag =
         Math.max(lag, Math.max(computeWorkerLag(range, now), peerBounds.computeLag(range, now)));
     // A difference within the clocks' resolution is no lag that log entries need to track.
@@ -381,7 +382,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       if (message.getPoll()) {
         onPollResult(message);
       } else {
-        peerBounds.updateBound(nodeId, message, now);
+        peerBounds.lowerBound(nodeId, message, now);
         onReply(nodeId, message, PeerSample.fromReply(message, now));
       }
     }
@@ -424,9 +425,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   private void onUpperBound(int nodeId, long round, ClockMessage reply, long now) {
-    if (reply.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED) {
+    if (reply.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED
+        && upperBoundListener.acceptUpperBound(nodeId, round)) {
       peerBounds.recordBound(nodeId, reply, now);
-      upperBoundListener.onUpperBound(nodeId, round);
     }
   }
 

@@ -76,7 +76,7 @@ public final class DeadlineConfirmer {
 
   void start(ClusterClock clock) {
     this.clock = clock;
-    clock.setUpperBoundListener(this::onAnswer);
+    clock.setUpperBoundListener(this::acceptAnswer);
     roundTurns.addStage(TurnScheduler.Phase.SEND, () -> startRound(/* isRetry= */ false));
   }
 
@@ -157,11 +157,17 @@ public final class DeadlineConfirmer {
     return answersByNodeId.getOrDefault(nodeId, NO_ANSWER);
   }
 
-  private void onAnswer(int nodeId, long round) {
-    if (round > getAnswer(nodeId).round) {
-      answersByNodeId.put(nodeId, new Answer(round, ++answerCount));
-      releaseCommits();
+  /** A slow peer has a wide interval, so its answer must not count once others have confirmed. */
+  private boolean acceptAnswer(int nodeId, long round) {
+    if (round <= getAnswer(nodeId).round) {
+      return false;
     }
+    answersByNodeId.put(nodeId, new Answer(round, ++answerCount));
+    boolean isNeeded =
+        commitsByLeadership.values().stream()
+            .anyMatch(commits -> commits.getFirst().round <= round);
+    releaseCommits();
+    return isNeeded;
   }
 
   private void releaseCommits() {

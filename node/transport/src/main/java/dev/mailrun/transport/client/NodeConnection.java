@@ -217,6 +217,7 @@ public final class NodeConnection {
         frame.setSentNanos(nowNanos);
         frame.setTimeEpoch(context.timeTracker().getEpoch());
         frame.setEarliestMillis(context.timeTracker().getEarliestMillis(nowNanos));
+        frame.setEarliestMillisCopy(frame.getEarliestMillis());
       }
       connection.send(frame.setDeferrable(context.batcher().isDeferrable()).build());
     }
