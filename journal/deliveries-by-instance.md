@@ -4,7 +4,7 @@
 
 0.3.0 promised that a run-to-run send counts as made when its sender records it, so that a receiver which starts later is not found.
 It compared the send's stamp with the receiver's start time. Those come from two partitions' logs, and a correction of time or a
-suspension leaves them unordered. Four fixes added a rewind flag, epochs and a measured correction, and three tests still failed in both
+suspension leaves them unordered. Successive fixes added a rewind flag, epochs and a measured correction, and three tests still failed in both
 directions: a send [missed an earlier receiver](bugs/new-send-misses-earlier-receiver.md), or
 [reached a later one](bugs/new-suspended-sender-reaches-later-receiver.md). The first note proves that no rule at the delivery meets both halves.
 

@@ -25,7 +25,7 @@ The proposal was the latest version on the backup's only build, or if all its bu
 that a build has a change only when that build records it there. If one of two such builds loses a task after the backup, the other gives version 0 in that partition.
 So with several last builds nothing is certain, and each change needs a choice.
 
-A lost task gives version 0 by itself only if its build has left. The first draft counted every loss. But stopping the workers for a backup loses tasks on the very build
+A lost task gives version 0 by itself only if its build has left. The first design counted every loss. But stopping the workers for a backup loses tasks on the very build
 that resumes them, and that build takes its latest version.
 
 A partition knows only the builds that got its tasks, and an idle one remembers a build from weeks ago. So the backup combines all partitions: the active builds, or else

@@ -7,7 +7,6 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.Commands;
-import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.protocol.Command;
@@ -19,9 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** An attempt of a delivery arrives long after the sender recorded the answer to another. */
-class DeliveryFenceTest extends EngineTestBase {
-  private static final long RETENTION_MILLIS = PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
-
+class DeliveryFenceTest extends DeliveryTestBase {
   @Test
   void revertedStepOfTheWallClocksNeitherDelaysNorRefusesSends() {
     TestRun receiver = partition.startRun("receiver");
@@ -305,23 +302,5 @@ class DeliveryFenceTest extends EngineTestBase {
     }
     assertThat(receiver.exists()).isFalse();
     return receiver;
-  }
-
-  private ResultCode deliverAndGetResult() {
-    run.deliverNext();
-    return run.readHistory().getLast().getSendEvent().getResult();
-  }
-
-  private Command deliverAndGetAttempt() {
-    Command attempt = run.getNextDelivery().command();
-    run.deliverNext();
-    return attempt;
-  }
-
-  private void closeAndPurge(TestRun target) {
-    target.complete();
-    partition.now += RETENTION_MILLIS;
-    partition.runBackgroundWork();
-    assertThat(target.exists()).isFalse();
   }
 }

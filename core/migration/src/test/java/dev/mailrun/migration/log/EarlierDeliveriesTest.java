@@ -5,11 +5,11 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.outbox.Delivery;
+import dev.mailrun.engine.outbox.DeliveryTestBase;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.migration.EarlierPartitions;
 import dev.mailrun.protocol.Command;
@@ -21,9 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sends between runs of earlier state machine versions. */
-class EarlierDeliveriesTest extends EngineTestBase {
-  private static final long RETENTION_MILLIS = PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
-
+class EarlierDeliveriesTest extends DeliveryTestBase {
   @Test
   void sendRefusedAsNotFoundIsNeverAcceptedByALaterRunInVersion1() {
     useVersion(1);
@@ -115,11 +113,6 @@ class EarlierDeliveriesTest extends EngineTestBase {
 
     assertThat(receiver.query(run.peekDelivery().lookup().toBuilder()).getCode())
         .isEqualTo(RESULT_CODE_UNAVAILABLE);
-  }
-
-  private ResultCode deliverAndGetResult() {
-    run.deliverNext();
-    return run.readHistory().getLast().getSendEvent().getResult();
   }
 
   private void useVersion(int stateMachineVersion) {

@@ -4,10 +4,9 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.engine.EngineTestBase;
-import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
+import dev.mailrun.engine.outbox.DeliveryTestBase;
 import dev.mailrun.migration.EarlierPartitions;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResultCode;
@@ -19,9 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** State machine version 3 orders a send and the start of its receiver by their times. */
-class Version3DeliveriesTest extends EngineTestBase {
-  private static final long RETENTION_MILLIS = PartitionEngine.DEFAULT_POLICY.getRunRetentionMs();
-
+class Version3DeliveriesTest extends DeliveryTestBase {
   @BeforeEach
   void useVersion3() {
     partition = EarlierPartitions.createPartition(mode, 3);
@@ -168,23 +165,5 @@ class Version3DeliveriesTest extends EngineTestBase {
   private void restartCluster(long timeChangeMillis) {
     partition.now += timeChangeMillis;
     partition.timeEpoch++;
-  }
-
-  private ResultCode deliverAndGetResult() {
-    run.deliverNext();
-    return run.readHistory().getLast().getSendEvent().getResult();
-  }
-
-  private Command deliverAndGetAttempt() {
-    Command attempt = run.getNextDelivery().command();
-    run.deliverNext();
-    return attempt;
-  }
-
-  private void closeAndPurge(TestRun target) {
-    target.complete();
-    partition.now += RETENTION_MILLIS;
-    partition.runBackgroundWork();
-    assertThat(target.exists()).isFalse();
   }
 }
