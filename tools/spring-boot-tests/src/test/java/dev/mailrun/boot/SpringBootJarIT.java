@@ -68,7 +68,7 @@ final class SpringBootJarIT {
 
   /** Spring Boot 3.5 has Kotlin 1.9, and no Jackson 3. */
   @ParameterizedTest
-  @CsvSource({"boot-4, 28", "boot-3, 21"})
+  @CsvSource({"boot-4, 29", "boot-3, 22"})
   void samplesRoundTripAndReplay(String libraries, int sampleCount) throws Exception {
     Path jar = packageApplication(libraries, List.of("example/shop"), List.of());
 

@@ -67,9 +67,13 @@ final class ValueSampleTest {
   }
 
   static Stream<ValueSample<?>> listKotlinModuleSamples() {
-    // The module gives Sparse its default argument, and has its own form for a nested value class.
+    // The module gives Sparse its default argument, and has other forms for Typed and Delivery.
     return KotlinSamples.listSamples().stream()
-        .filter(sample -> !(sample.value() instanceof Sparse || sample.value() instanceof Typed));
+        .filter(
+            sample ->
+                !(sample.value() instanceof Sparse
+                    || sample.value() instanceof Typed
+                    || sample.value() instanceof Delivery));
   }
 
   @ParameterizedTest
@@ -145,6 +149,13 @@ final class ValueSampleTest {
   }
 
   @Test
+  void nameOfAnotherLibraryIsAccepted() {
+    assertThat(
+            Json.decodeText("{\"failure_code\":\"late\",\"card_brand\":\"visa\"}", Foreign.class))
+        .isEqualTo(new Foreign("late", "visa"));
+  }
+
+  @Test
   void valueOfRelease3ReplaysAsThatReleaseDecodedIt() {
     PayloadCodec codec =
         VersionedCodec.applyRules(JacksonCodec.DEFAULT, EarlierRules.SECOND_STRICT);
@@ -195,6 +206,7 @@ final class ValueSampleTest {
             Jackson2Samples.Money.class, "{\"amount\":1,\"currency\":\"EUR\"} 5", "Trailing token"),
         arguments(String.class, "null 5", "Trailing token"),
         arguments(UninitializedLazy.class, "{\"cents\":1}", "lazy properties"),
+        arguments(Delivery.class, "{\"delay\":5000}", "field /delay"),
         arguments(Defaults.class, "{}", "field /id"),
         arguments(Defaults.class, "{\"id\":\"a\",\"tags\":null}", "field /tags"),
         arguments(Typed.class, typed.formatted("\"other\"", 1, 1), "no order ID"),

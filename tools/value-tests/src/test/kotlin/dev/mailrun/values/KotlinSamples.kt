@@ -1,17 +1,23 @@
 package dev.mailrun.values
 
 import com.fasterxml.jackson.annotation.JsonAlias
+import com.fasterxml.jackson.annotation.JsonCreator
 import com.fasterxml.jackson.annotation.JsonFormat
 import com.fasterxml.jackson.annotation.JsonIgnore
 import com.fasterxml.jackson.annotation.JsonInclude
 import com.fasterxml.jackson.annotation.JsonProperty
 import com.fasterxml.jackson.annotation.JsonTypeInfo
 import com.fasterxml.jackson.annotation.JsonTypeName
+import com.fasterxml.jackson.annotation.JsonValue
 import com.fasterxml.jackson.core.JsonParser
 import com.fasterxml.jackson.databind.DeserializationContext
 import com.fasterxml.jackson.databind.JsonDeserializer
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize
+import com.google.gson.annotations.SerializedName
 import java.time.LocalDate
+import kotlin.time.Duration
+import kotlin.time.Duration.Companion.seconds
+import kotlinx.serialization.SerialName
 
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type") sealed class Decision(val code: Int)
 
@@ -80,6 +86,24 @@ class TrimmingDeserializer : JsonDeserializer<String>() {
 
 data class Trimmed(@param:JsonDeserialize(using = TrimmingDeserializer::class) val name: String)
 
+data class Email(@get:JsonValue val address: String)
+
+data class Weight(val grams: Long)
+
+@JvmInline
+value class Country private constructor(val code: String) {
+  companion object {
+    @JvmStatic @JsonCreator fun parseCode(code: String) = Country(code.uppercase())
+  }
+}
+
+data class Delivery(val email: Email, val weight: Weight, val country: Country, val delay: Duration)
+
+data class Foreign(
+    @SerialName("failure_code") val failureCode: String?,
+    @SerializedName("card_brand") val cardBrand: String?,
+)
+
 /** Ordinary Kotlin classes. */
 object KotlinSamples {
   @JvmStatic
@@ -97,6 +121,10 @@ object KotlinSamples {
           ValueSample.of(Defaults::class.java, Defaults("a", note = null), """{"id":"a"}"""),
           ValueSample.of(Trimmed::class.java, Trimmed("a"), """{"name":" a "}"""),
           ValueSample.of(Sparse::class.java, Sparse("a", null), """{"id":"a"}"""),
+          ValueSample.of(
+              Delivery::class.java,
+              Delivery(Email("a@example.org"), Weight(5), Country.parseCode("DE"), 90.seconds),
+              """{"email":"a@example.org","weight":5,"country":"de","delay":"PT90S"}"""),
           ValueSample.of(OrderId::class.java, OrderId("order-1"), "\"order-1\""),
           ValueSample.of(
               Typed::class.java,

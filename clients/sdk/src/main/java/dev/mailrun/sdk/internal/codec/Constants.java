@@ -81,7 +81,8 @@ final class Constants extends BeanDeserializerModifier {
 
   @SuppressWarnings("ReferenceEquality")
   static boolean isConstant(Object value) {
-    return listConstants(value.getClass()).stream().anyMatch(constant -> constant == value);
+    return !CONSTANT_FIELDS.get(value.getClass()).isEmpty()
+        && listConstants(value.getClass()).stream().anyMatch(constant -> constant == value);
   }
 
   @Override

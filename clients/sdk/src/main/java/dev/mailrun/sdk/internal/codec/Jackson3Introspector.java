@@ -9,13 +9,10 @@ import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
-import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.type.MapLikeType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.lang.annotation.Annotation;
-import java.lang.reflect.Executable;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -183,22 +180,7 @@ final class Jackson3Introspector extends NopAnnotationIntrospector
         || member.hasAnnotation(JsonProperty.class)) {
       return null;
     }
-    String name =
-        switch (member) {
-          case AnnotatedParameter parameter -> findParameterName(parameter);
-          case AnnotatedMethod method ->
-              FieldIntrospector.toBeanName(
-                  method.getName().replaceFirst("^(set|with)(?=\\p{Lu})", ""));
-          default -> member.getName();
-        };
-    return List.of(PropertyName.construct(name));
-  }
-
-  private static String findParameterName(AnnotatedParameter parameter) {
-    KotlinClass.Creator creator = KotlinClasses.findCreator(parameter.getMember());
-    return creator != null
-        ? creator.parameters().get(parameter.getIndex()).name()
-        : ((Executable) parameter.getMember()).getParameters()[parameter.getIndex()].getName();
+    return List.of(PropertyName.construct(ForeignNames.findJavaName(member)));
   }
 
   @Override

@@ -113,6 +113,43 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
     }
   }
 
+  /** As for a Java class, a string or an integer stands for the only argument of a constructor. */
+  @Override
+  public boolean canCreateFromString() {
+    return hasOnlyParameter(String.class) || super.canCreateFromString();
+  }
+
+  @Override
+  public Object createFromString(DeserializationContext context, String value) throws IOException {
+    return hasOnlyParameter(String.class)
+        ? createFromArgument(context, value)
+        : super.createFromString(context, value);
+  }
+
+  @Override
+  public Object createFromInt(DeserializationContext context, int value) throws IOException {
+    return hasOnlyParameter(int.class) || hasOnlyParameter(long.class)
+        ? createFromArgument(context, value)
+        : super.createFromInt(context, value);
+  }
+
+  @Override
+  public Object createFromLong(DeserializationContext context, long value) throws IOException {
+    return hasOnlyParameter(long.class)
+        ? createFromArgument(context, value)
+        : super.createFromLong(context, value);
+  }
+
+  private boolean hasOnlyParameter(Class<?> type) {
+    return valueClassesByIndex.isEmpty()
+        && List.of(creator.constructor().getParameterTypes()).equals(List.of(type));
+  }
+
+  private Object createFromArgument(DeserializationContext context, Object value)
+      throws IOException {
+    return delegate().createFromObjectWith(context, new Object[] {value});
+  }
+
   private boolean usesDefault(int index, SettableBeanProperty parameter) {
     KotlinClass.CreatorParameter declared = creator.parameters().get(index);
     return declared.hasDefault()

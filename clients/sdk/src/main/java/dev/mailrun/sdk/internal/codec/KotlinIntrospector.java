@@ -106,7 +106,9 @@ final class KotlinIntrospector extends NopAnnotationIntrospector
 
   private static boolean declaresOtherCreator(
       AnnotatedElement element, KotlinClass.Creator creator) {
+    // The JSON of a class with a JsonValue is no object.
     return element.isAnnotationPresent(JsonCreator.class)
+        || element.isAnnotationPresent(JsonValue.class)
         || (element instanceof Parameter parameter
             && parameter.getDeclaringExecutable() instanceof Constructor<?> constructor
             && !constructor.isSynthetic()

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.codec;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
@@ -10,8 +11,12 @@ import com.fasterxml.jackson.databind.util.Converter;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +33,7 @@ final class KotlinValueClass {
   private final Field field;
   private final Method boxMethod;
 
-  /** Runs the {@code init} blocks, and returns the unboxed value. */
+  /** The constructor or the {@code @JsonCreator}. It returns the unboxed value. */
   private final Method constructorMethod;
 
   /** 0 unless the class is one of Kotlin's unsigned integers. */
@@ -48,7 +53,11 @@ final class KotlinValueClass {
     this.unsignedBitCount = BIT_COUNTS_BY_UNSIGNED_CLASS_NAME.getOrDefault(type.getName(), 0);
     try {
       boxMethod = type.getDeclaredMethod("box-impl", field.getType());
-      constructorMethod = type.getDeclaredMethod("constructor-impl", field.getType());
+      Method factoryMethod = findFactoryMethod(type, field.getType());
+      constructorMethod =
+          factoryMethod != null
+              ? factoryMethod
+              : type.getDeclaredMethod("constructor-impl", field.getType());
     } catch (NoSuchMethodException e) {
       throw new UnsupportedClassException(type, "it lacks the method " + e.getMessage());
     }
@@ -62,6 +71,22 @@ final class KotlinValueClass {
   static boolean isUnboxed(KotlinClass.DeclaredType declared, Class<?> jvmClass) {
     return declared.jvmClass() != jvmClass
         && KotlinClasses.hasKind(declared.jvmClass(), KotlinClass.Kind.VALUE_CLASS);
+  }
+
+  private static @Nullable Method findFactoryMethod(Class<?> type, Class<?> wrappedType) {
+    Method method =
+        Arrays.stream(type.getDeclaredMethods())
+            .filter(other -> other.isAnnotationPresent(JsonCreator.class))
+            .findFirst()
+            .orElse(null);
+    if (method != null
+        && !(Modifier.isStatic(method.getModifiers())
+            && List.of(method.getParameterTypes()).equals(List.of(wrappedType)))) {
+      throw new UnsupportedClassException(
+          type,
+          "its @JsonCreator has other parameters than the wrapped value. Use @JsonDeserialize");
+    }
+    return method;
   }
 
   /** Returns whether an instance can wrap null. */
@@ -123,6 +148,9 @@ final class KotlinValueClass {
     if (unsignedBitCount > 0) {
       return BigInteger.class;
     }
+    if (isDuration()) {
+      return Duration.class;
+    }
     return wrappedClass != null ? wrappedClass.getJsonType() : field.getGenericType();
   }
 
@@ -130,18 +158,47 @@ final class KotlinValueClass {
     if (unsignedBitCount > 0) {
       return new BigInteger(instance.toString());
     }
+    if (isDuration()) {
+      return Duration.parse(
+          (String)
+              Reflection.invokeMethod(
+                  Reflection.getMethod(type, "toIsoString-impl", long.class),
+                  null,
+                  unbox(instance)));
+    }
     Object value = unbox(instance);
     return wrappedClass == null || value == null
         ? value
         : wrappedClass.toJsonValue(wrappedClass.box(value));
   }
 
+  /** The number in Kotlin's Duration includes a flag for its unit, so the JSON is ISO 8601. */
+  private boolean isDuration() {
+    return type.getName().equals("kotlin.time.Duration");
+  }
+
+  private Object parseDuration(Duration duration) {
+    Object companion =
+        Objects.requireNonNull(
+            InstanceFields.getValue(Reflection.getField(type, "Companion"), null));
+    Method parser =
+        Reflection.getMethod(companion.getClass(), "parseIsoString-UwyO8pc", String.class);
+    Object instance = box(Reflection.invokeMethod(parser, companion, duration.toString()));
+    if (!duration.equals(toJsonValue(instance))) {
+      throw new IllegalArgumentException("kotlin.time.Duration cannot hold " + duration);
+    }
+    return instance;
+  }
+
   private Object fromJsonValue(Object value) {
+    if (isDuration()) {
+      return parseDuration((Duration) value);
+    }
     Object unboxed =
         unsignedBitCount > 0
             ? toUnsigned((BigInteger) value)
             : wrappedClass == null ? value : wrappedClass.unbox(wrappedClass.fromJsonValue(value));
-    return box(Reflection.invokeMethod(constructorMethod, null, unboxed));
+    return box(unbox(Reflection.invokeMethod(constructorMethod, null, unboxed)));
   }
 
   private Object toUnsigned(BigInteger number) {

@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.codec;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Objects;
@@ -35,8 +36,26 @@ final class Reflection {
     }
   }
 
+  /** Returns the public field {@code name} of {@code type}. */
+  static Field getField(Class<?> type, String name) {
+    try {
+      return type.getField(name);
+    } catch (NoSuchFieldException e) {
+      throw new UnsupportedClassException(type, "it lacks the field " + name);
+    }
+  }
+
   /** Lists {@code type}, its own members and their parameters. */
   static Stream<AnnotatedElement> listDeclaredElements(Class<?> type) {
+    try {
+      return Stream.concat(Stream.of(type), listMembers(type));
+    } catch (NoClassDefFoundError e) {
+      // A signature names a class that is absent, so Jackson cannot map the members either.
+      return Stream.of(type);
+    }
+  }
+
+  private static Stream<AnnotatedElement> listMembers(Class<?> type) {
     Stream<AnnotatedElement> executables =
         Stream.<Executable[]>of(type.getDeclaredConstructors(), type.getDeclaredMethods())
             .flatMap(Arrays::stream)
@@ -44,7 +63,6 @@ final class Reflection {
                 executable ->
                     Stream.concat(
                         Stream.of(executable), Arrays.stream(executable.getParameters())));
-    return Stream.concat(
-        Stream.concat(Stream.of(type), Arrays.stream(type.getDeclaredFields())), executables);
+    return Stream.concat(Arrays.stream(type.getDeclaredFields()), executables);
   }
 }
