@@ -2,7 +2,7 @@
 
 Found by a model. Promise: STEP-2.
 
-Status: fixed, unless an earlier SDK recorded the last step before the deploy
+Status: fixed. If an earlier SDK recorded the last step before the deploy, [the run parks](../ambiguous-replays.md)
 
 **How it shows.** A Java loop whose steps have over 64 different names is rewritten as `context.loop`. A step that is running or retrying during that deploy gets a second key.
 

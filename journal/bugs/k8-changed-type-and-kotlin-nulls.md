@@ -2,7 +2,7 @@
 
 Found by a developer, a model. Promise: VALUE-1, VALUE-7.
 
-Status: open for 0.1.0, fixed for Kotlin
+Status: fixed for Kotlin. For 0.1.0, [the run parks](../ambiguous-replays.md)
 
 **How it showed.** In a generation that 0.1.0 began, a deploy that changed an event's type made the handler's
 `catch` run in a replay. The default codec put a JSON null into a Kotlin property that is not nullable.

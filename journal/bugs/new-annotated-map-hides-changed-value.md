@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 925af896. By the code it is a regression of 464b1635. 8bf1b795 parks the sender. ea95f00 changes the value too.
 
-Status: fixed
+Status: fixed, and [new runs refuse such maps](../value-shapes.md)
 
 ## Promise
 

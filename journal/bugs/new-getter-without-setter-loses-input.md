@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at c182902c. ea95f00 has it too.
 
-Status: fixed for the reported cases, open for those under Limits
+Status: fixed: [such classes are refused](../value-shapes.md), and the analysis below is gone
 
 ## Promise
 

@@ -3,7 +3,7 @@
 Found by an independent tester, a model, at 54498766. ea95f00 does not have it, and a build from before ad26115c does.
 By the code, ad26115c removed it and 17a73f85 brought it back. No build between them was run.
 
-Status: partly fixed
+Status: fixed: a replay checks no getter, and [new runs refuse such classes](../value-shapes.md)
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 87530cf7. It is a regression of aaf94c5f, and takes an upgrade from ea95f00.
 
-Status: fixed for class initializers
+Status: fixed for class initializers. In the case at the end, [the run parks](../ambiguous-replays.md)
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: UPGRADE-1, VALUE-1.
 
-Status: fixed, except for the case at the end
+Status: fixed. In the case at the end, [the run parks](../ambiguous-replays.md)
 
 **How it showed.** A handler shipped each item of a set. After the SDK was upgraded, it shipped one item twice
 and another never.
