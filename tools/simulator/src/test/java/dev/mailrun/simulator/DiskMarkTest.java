@@ -2,10 +2,12 @@ package dev.mailrun.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.StatusRequest;
+import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DiskMark;
@@ -111,6 +113,36 @@ class DiskMarkTest {
 
     assertThat(node.getMember().findUnreadyCause()).isNull();
     assertThat(queryDiskStates(node)).containsOnly(DiskState.DISK_STATE_OK);
+  }
+
+  /** The outage drops the worker's packets, so its connection attempts get no answer. */
+  @Test
+  void workerReturnsItsMarksWellWithinTheTimeoutAfterAnyOutage() {
+    Machine worker = simulation.cluster.getWorkers().getFirst().getMachine();
+    simulation.cluster.getWorkers().stream().skip(1).forEach(SimulatedWorker::kill);
+    List<MessageLite> answers = new ArrayList<>();
+    simulation
+        .cluster
+        .getNetwork()
+        .addFrameListener(
+            frame -> {
+              if (frame instanceof ClientFrame answer
+                  && answer.getHeldDiskMarks().getMarksList().stream()
+                      .anyMatch(mark -> mark.getNodeId() == node.getLastNodeId())
+                  && answer.hasSentNanos()) {
+                answers.add(answer);
+              }
+            });
+    for (int outageMillis = 16_000; outageMillis < 19_000; outageMillis += 200) {
+      Runnable endOutage =
+          simulation.cluster.getNetwork().partition(List.of(worker), List.of(node.getMachine()));
+      simulation.scheduler.runFor(Duration.ofMillis(outageMillis));
+      answers.clear();
+      endOutage.run();
+      simulation.scheduler.runFor(Duration.ofMillis(1_500));
+
+      assertThat(answers).as("marks after an outage of %d ms", outageMillis).isNotEmpty();
+    }
   }
 
   private List<DiskState> queryDiskStates(SimulatedNode target) {

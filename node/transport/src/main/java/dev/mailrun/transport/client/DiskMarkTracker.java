@@ -101,9 +101,12 @@ public final class DiskMarkTracker {
       return HeldDiskMarks.getDefaultInstance();
     }
     recordContact(held, nowNanos);
+    boolean uninterrupted = held.address != null;
+    // The node is running, so these marks are outdated even if its new one never arrives.
+    held.address = null;
     return HeldDiskMarks.newBuilder()
         .addAllMarks(held.marks)
-        .setUninterrupted(held.address != null)
+        .setUninterrupted(uninterrupted)
         .build();
   }
 }

@@ -44,11 +44,18 @@ class DiskMarkTrackerTest {
       tracker.recordConnectionAttempt("node", SECONDS.toNanos(seconds));
     }
     assertThat(tracker.describeMarks(NODE_ID, SECONDS.toNanos(600)).getUninterrupted()).isTrue();
+    assertThat(tracker.describeMarks(NODE_ID, SECONDS.toNanos(600)).getUninterrupted())
+        .as("after a connection that delivered no new mark")
+        .isFalse();
+  }
 
-    tracker.recordConnectionAttempt("peer", SECONDS.toNanos(604));
-    tracker.recordConnectionAttempt("node", SECONDS.toNanos(608));
+  @Test
+  void markIsInterruptedOnceTheClientStopsDialingItsNode() {
+    recordFromNode(createMark(1, 100));
+    tracker.recordConnectionAttempt("peer", SECONDS.toNanos(4));
+    tracker.recordConnectionAttempt("node", SECONDS.toNanos(8));
 
-    assertThat(tracker.describeMarks(NODE_ID, SECONDS.toNanos(608)).getUninterrupted()).isFalse();
+    assertThat(tracker.describeMarks(NODE_ID, SECONDS.toNanos(8)).getUninterrupted()).isFalse();
   }
 
   private void recordFromNode(DiskMark mark) {

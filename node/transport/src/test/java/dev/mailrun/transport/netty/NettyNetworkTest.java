@@ -17,6 +17,7 @@ import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
+import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -160,6 +161,20 @@ class NettyNetworkTest {
     assertThat(client.events.take()).isInstanceOf(ConnectException.class);
     connectAndSend("not a host", client, List.of());
     assertThat(client.events.take()).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  /** Linux drops the SYNs for a socket whose accept queue is full, as a dead machine does. */
+  @Test
+  void endsAnUnansweredConnectionAttemptBeforeTheHandshakeTimeout() throws Exception {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var server = new ServerSocket(port, 1, loopback);
+        var first = new Socket(loopback, server.getLocalPort());
+        var second = new Socket(loopback, port)) {
+      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
+      connectAndSend("127.0.0.1", client, List.of());
+
+      assertThat(client.events.take()).isInstanceOf(ConnectTimeoutException.class);
+    }
   }
 
   @Test
