@@ -144,6 +144,11 @@ final class Simulation {
     }
     Map<String, FinalState> finalStates = auditor.readFinalStates();
     boolean hasWitness = initialWorkerProcesses.stream().anyMatch(SimulatedProcess::isAlive);
+    timeliness =
+        timeliness.withSuspensions(
+            cluster.getNodes().stream()
+                .map(node -> node.getMachine().getClock().getSuspendedTime())
+                .reduce(Duration.ZERO, Duration::plus));
     new HistoryChecker(history, finalStates, hasWitness ? timeliness.withWitness() : timeliness)
         .check();
     return finalStates;

@@ -46,10 +46,6 @@ public class CatchUpCounter {
         .build();
   }
 
-  public long getTotalMillis() {
-    return totalMillis;
-  }
-
   public boolean isLagPossible() {
     return gapMillis > 0;
   }

@@ -16,7 +16,7 @@ class CatchUpCounterTest {
     counter.recordEntry(
         CommandBatch.newBuilder().setElapsedMs(2_000).build(), 20_000, 3_600_102, 3_600_040);
 
-    assertThat(counter.getTotalMillis()).isZero();
+    assertThat(counter.getState().getTotalMs()).isZero();
   }
 
   @Test
@@ -27,7 +27,7 @@ class CatchUpCounterTest {
 
     restarted.recordEntry(createBatch(20_000).build(), 80_000, 0, 0);
 
-    assertThat(restarted.getTotalMillis()).isEqualTo(60_010);
+    assertThat(restarted.getState().getTotalMs()).isEqualTo(60_010);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -53,7 +53,7 @@ class CatchUpCounterTest {
     counter.recordEntry(
         batch.setElapsedIsComplete(isComplete).build(), advanceMillis, newGapMillis, newGapMillis);
 
-    assertThat(counter.getTotalMillis()).as(description).isEqualTo(expectedMillis);
+    assertThat(counter.getState().getTotalMs()).as(description).isEqualTo(expectedMillis);
   }
 
   @ParameterizedTest
@@ -66,7 +66,7 @@ class CatchUpCounterTest {
 
     counter.recordEntry(batch.build(), 80_000, 0, 0);
 
-    assertThat(counter.getTotalMillis()).isEqualTo(80_000);
+    assertThat(counter.getState().getTotalMs()).isEqualTo(80_000);
   }
 
   private static CommandBatch.Builder createBatch(long uptimeMillis) {

@@ -9,20 +9,34 @@ import java.time.Duration;
  * @param maxTimeoutDelay how long after that, or after its deadline, a timeout may reach a handler
  * @param maxClockLag how long after a deadline an event may be sent and still win
  * @param hasWitness whether a worker ran throughout, so that no suspension excuses lateness
+ * @param maxPostponement the sum of all suspensions of nodes, which a catch-up may add to a timeout
  */
 public record Timeliness(
-    long healthyNanos, Duration maxTimeoutDelay, Duration maxClockLag, boolean hasWitness) {
+    long healthyNanos,
+    Duration maxTimeoutDelay,
+    Duration maxClockLag,
+    boolean hasWitness,
+    Duration maxPostponement) {
   public static Timeliness withoutFaults() {
     return new Timeliness(
-        0, Duration.ofMillis(250), Duration.ofMillis(10), /* hasWitness= */ false);
+        0, Duration.ofMillis(250), Duration.ofMillis(10), /* hasWitness= */ false, Duration.ZERO);
   }
 
   public static Timeliness afterFaults(long healthyNanos) {
     return new Timeliness(
-        healthyNanos, Duration.ofSeconds(5), Duration.ofSeconds(5), /* hasWitness= */ false);
+        healthyNanos,
+        Duration.ofSeconds(5),
+        Duration.ofSeconds(5),
+        /* hasWitness= */ false,
+        Duration.ZERO);
   }
 
   public Timeliness withWitness() {
-    return new Timeliness(healthyNanos, maxTimeoutDelay, maxClockLag, /* hasWitness= */ true);
+    return new Timeliness(
+        healthyNanos, maxTimeoutDelay, maxClockLag, /* hasWitness= */ true, maxPostponement);
+  }
+
+  public Timeliness withSuspensions(Duration total) {
+    return new Timeliness(healthyNanos, maxTimeoutDelay, maxClockLag, hasWitness, total);
   }
 }

@@ -51,6 +51,13 @@ final class WaitChecker {
       checkEntry(record, entry, outcome);
     }
     checkDeadline(record, wait.options());
+    run.check(
+        record.postponedMillis
+            <= (record.isRelativeWait() ? timeliness.maxPostponement().toMillis() : 0),
+        "P7",
+        "the timeout of %s was postponed by %d ms",
+        record,
+        record.postponedMillis);
     Predicate<MailboxEvent> matches = event -> wait.names().contains(event.getName());
     switch (outcome) {
       case Outcome.Events received -> {
@@ -190,7 +197,12 @@ final class WaitChecker {
           record,
           event.getSequence());
     }
-    long delayNanos = record.observedNanos - Math.max(dueNanos, timeliness.healthyNanos());
+    // A postponement is lateness, unless cluster time was allowed to lag.
+    long unexcusedNanos =
+        Math.max(
+            Duration.ofMillis(record.postponedMillis).minus(run.getMaxClockLag()).toNanos(), 0);
+    long delayNanos =
+        record.observedNanos - Math.max(dueNanos - unexcusedNanos, timeliness.healthyNanos());
     run.check(
         record.deadlineMillis == null
             || delayNanos <= timeliness.maxTimeoutDelay().plus(getUnwitnessedLag()).toNanos(),
