@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, as step 2 of [another bug](new-obsolete-node-stops-founder.md).
 
-Status: fixed, unless the seeds name neither side and both or neither have a controller
+Status: fixed, under the assumption that the seeds name the intended cluster
 
 **Cause.** `Joiner` applied to any member that expected it, and accepted the first admission.
 
@@ -15,4 +15,4 @@ Status: fixed, unless the seeds name neither side and both or neither have a con
 
 **What no rule can fix.** Both sides list the founder under one name and address, and its disk is empty. If both have a controller, the operator may have
 restored the founder by mistake or on purpose, and all messages are equal. Only the seeds state which.
-Expected to fail: `RestoredFounderTest.emptiedFounderWithoutSeedsIgnoresAnObsoleteMajority`.
+`RestoredFounderTest.emptiedFounderWithoutSeedsJoinsTheFirstSide…` shows what happens without them.

@@ -2,7 +2,7 @@
 
 Found by the models that wrote and reviewed `mailrun fork`; see [identity.md](../identity.md). Only the last was shown on real processes.
 
-Status: open for unforked copies of all nodes. From 0.4.0, a copy that runs 0.1.0 is [refused at the handshake](../old-binaries.md).
+Status: fixed, under the assumption that block-level copies of all nodes are forked before they start. From 0.4.0, a copy that runs 0.1.0 is [refused at the handshake](../old-binaries.md).
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
@@ -11,7 +11,7 @@ Status: open for unforked copies of all nodes. From 0.4.0, a copy that runs 0.1.
 | A fork kept a split that no copied map had, and could give its group ID away again | Both halves were present, so they took precedence | A half that no map lists is discarded, and the parent resumes. The controller waits for that | `ForkTest.forkFollowsItsMap…` |
 | A partition never resumed if a copy had a member that no copied map had. Found while writing the previous test | The longest log needed that member's answer | Such a copy is discarded if another one has only listed members | `ForkTest.forkResumesIf…` |
 | A split that no map has is only in the uncommitted end of a copy's log | The poll shows applied splits | The poll also shows logged splits. The copy truncates its log there, and the controller waits for that | `ForkTest.forkFollowsItsMapIfOneCopyHasLogged…` |
-| Unforked copies of all nodes, whose names lead to each other, serve as the cluster | They have the same bytes and get the same messages as a cluster that restarts on new machines, which must serve | None exists | Expected to fail: `ForkTest.unforkedCopies…` |
+| Unforked copies of all nodes, whose names lead to each other, serve as the cluster | They have the same bytes and get the same messages as a cluster that restarts on new machines, which must serve | None exists | `ForkTest.unforkedCopies…` shows that they serve |
 | An unforked copy that runs 0.1.0 passes a client port | It sends no node hello. Its forwarded requests equal those of a client | From version 3, a delivery needs a node hello or a sender position. The requests of its own clients still pass, as any client's do | `ForkTest.deliveryWithoutANodeHello…` |
 
 **Cost.** A fork resumes one poll and one file write later. A discarded copy's newest changes are lost, like those after any copy.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 30cd3c5 and 9c9ce26.
 
-Status: fixed, except for a node that has no trace of its peers and that none of them reaches
+Status: fixed. From 0.4.0, [its state file or a client](../rebooted-disks.md) stops a node that has no trace of its peers, and that none of them reaches
 
 ## Promise
 
@@ -67,4 +67,4 @@ down, it waits for that node or for `mailrun confirm-disk`. One field each in `m
 ## Test
 
 `RestoredFounderTest` and `StaleDiskTest.restoredVolumeOfAFormerOnlyVoterCatchesUp`.
-`RestoredFounderTest.isolatedFounderWaitsWithoutATraceOfItsPeers` is history B, and is expected to fail.
+`RestoredFounderTest.isolatedFounderWaitsWithoutATraceOfItsPeers` is history B, and passes with the state file.

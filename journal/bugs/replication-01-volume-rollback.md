@@ -2,6 +2,8 @@
 
 Found by an independent tester, a model. Promise: P1.
 
+Status: fixed. From 0.4.0, [outside evidence](../rebooted-disks.md) decides both pairs under "What no rule can fix". The rest describes 0.2.0 and 0.3.0.
+
 **How it showed.** Nodes 1 and 2 acknowledged sends while node 3 was down. Node 2 returned on a snapshot
 of its volume, with node 3. All 20 sends were gone.
 
@@ -34,7 +36,7 @@ was run; a newer one reused the plain mount ID of an ext4 image and changed that
 2. All nodes lose power; or nodes 1 and 2 are restored to one moment after 3 had stopped. Waiting would
    need an operator after every power loss, so the group resumes.
 
-`StaleDiskTest` has an expected failure for each.
+`StaleDiskTest` had an expected failure for each. Both pass now.
 
 **Cost.** Without a witness directory, a rebooted node completes no majority while another replica is down,
 and a power loss of all nodes waits for all replicas. A new container is a new mount, except on ext4 or
@@ -53,6 +55,6 @@ three was run: `MountIdsTest` checks the decision, and the call on procfs. `Stal
 **A restored memory image** keeps its incarnation ID, so no peer's mark was compared. A mark beyond the log of the running incarnation
 now makes the node lost. `StaleDiskTest.laterMarkOfTheSameIncarnation…` failed before.
 
-**Still open.** If no peer within reach has a later mark, a restored image has the memory, disk and messages of a machine that
-was paused, which must count at once. The evidence also ends when the log grows past the mark. Expected to
-fail: `RecoveryTest.undetectedRollbackDoesNotElectLaggingReplica`.
+**Undecidable.** If no peer within reach has a later mark, a restored image has the memory, disk and messages of a machine that
+was paused, which must count at once. The evidence also ends when the log grows past the mark. That is now an assumption,
+and `RecoveryTest.rolledBackReplicaElectsALaggingOneOnlyWithoutEvidence` shows both outcomes. A client's later mark counts like a peer's.

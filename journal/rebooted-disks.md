@@ -1,0 +1,149 @@
+# Rebooted disks: telling a reboot from a restored volume
+
+## Problem
+
+0.3.0 distrusted every disk on a new mount, because a restored snapshot looks exactly like a reboot
+([the bug](bugs/replication-01-volume-rollback.md)). That had two costs, both shown by testers' scripts on real processes.
+
+- With one node down, the reboot of another stopped the cluster until an operator acted: 0 of 24 runs were served in 150 s,
+  and the status named no cause.
+- It did not even cover a restored majority. All voters took part, so they elected a leader, and the sends after the snapshot were gone.
+
+The proof that no rule can separate these cases holds only without state outside the volumes. It overlooked that we can
+create such state by default, and that it need not be durable or certain to be useful.
+
+## Options
+
+They differ in the faults that they miss, not in speed.
+
+| Option | Why not, or what it misses | Used |
+|---|---|---|
+| Trust a remounted disk unless a peer objects | Loses sends whenever the peer that knows is down. This was 0.1.0 | No |
+| A witness directory by default | A second fsync in each commit, and it trusts a directory that may be restored with the volume | Stays optional |
+| A state file, written before each acknowledgement and synced once a second | Is lost in a pod move, and rolled back with a whole machine | Yes |
+| A peer that kept running confirms | Needs a survivor, and is wrong if it was cut off at the snapshot | Yes |
+| Workers and clients hold signed marks | They must reconnect in time, and may have visited a clone | Yes |
+| The controller holds marks | Its nodes are peers already, and it has no leader when it is needed | No |
+| The volume's serial number | No machine at hand had a volume whose serial number changes with a restore, so it could not be tested | No |
+
+Each source can contradict a disk or confirm it. A contradiction is always sound, except from a clone. A confirmation never is,
+so it counts only after 2 s without a contradiction, and silence counts for nothing.
+
+## What may confirm
+
+Most of the work went into confirmations that would have been wrong. A mark that the disk contains proves only that the disk is no
+older than the mark. It is evidence only if its holder would have received a later one.
+
+| Counterexample | Rule |
+|---|---|
+| A peer was cut off an hour before the snapshot, and holds a mark that the snapshot contains | The disk records its position of 2.5 s earlier. A mark below that confirms nothing. No clock is compared |
+| A pod returns to a host that has an old state file | The same rule |
+| The restored node hands out marks, restarts, and is confirmed by its own marks | The marks of the doubtful process lie above the range that can confirm |
+| The peer was killed or paused while the node ran on after the snapshot | The peer says whether it has been running since it got the mark |
+| A client has been idle since the snapshot, and wakes up after the restore | It confirms only if it has dialed the node at least every 7 s since |
+| The state file is on another partition, logical volume, subvolume or dataset of the same disk | `BlockDevices` follows sysfs to whole disks. Such a file can only contradict |
+| The state file could not be written, and stays at the moment of the snapshot | It is deleted after the first error |
+| The node reboots again within the timeout | The confirmation is durable. Without one, the first doubt stays |
+
+And contradictions that would have been wrong:
+
+| Counterexample | Rule |
+|---|---|
+| A copy ran on the same machine and overwrote the state file | The file records its data directory's path. Another path counts only against a remounted disk |
+| A fork is repeated under one name, so it has the same cluster ID | A fork ignores the state file, and signatures include the fork token |
+| A client visited a clone | Once the replicas count, its mark only raises an alert. The node's own mark then replaces it, so it cannot strike at the next reboot |
+
+## Details that turned out to matter
+
+- **The wait needs no new rule in elections.** During the timeout an unverified replica reports itself as lost. The existing
+  rule then lets a minority take part at once and stops a quorum, in elections and in a leader's recovery of its followers, also on a
+  leader of 0.3.0. It replaced the separate switch that kept an only voter from campaigning.
+- **The wait overlaps the election.** Replicas run their pre-votes during it, and a candidate asks a suspect voter again each tick.
+  Otherwise an election timeout of 0.8 to 1.3 s would follow the 2 s.
+- **One contradiction must stop both volumes.** With evidence against only one of two restored volumes, all three voters elected a
+  leader, as fewer than a majority were lost. A node that was rolled back now tells its peers, and an unconfirmed one then goes on
+  counting as lost. Applying that to every lost voter was rejected: a power loss of all nodes that destroys one disk would need an operator.
+- **Marks are not in the hello.** A client knows an address, not a node ID. The node's first frame names itself, and the client
+  answers with that node's marks. SDKs of 0.3.0 never answer, and so are sent none.
+- **The running `confirm-disk` uses a file, not HTTP.** It stays one command with one permission, access to the directory, and needs no
+  controller or peer. Each start deletes the request, so a snapshot cannot carry it.
+
+## Wrong guesses
+
+- I assumed that workers redial once a second. That held only for refused connections. Against a silent machine an attempt lasted 5 s,
+  with SYNs after 0, 1 and 3 s, and then came a backoff of 1 s: a gap of over 3 s in a window of 2 s. A TCP attempt now ends
+  after 2 s, and its duration counts toward the backoff.
+- Marks first rode on the next frame. 5 of 100 seeds of `moved-volumes` failed, because a worker that had just attached held none. The node
+  now answers a subscription at once.
+- The simulator's nodes had witness directories by default, which hid a gap of 0.3.0. Without them, `lost-controllers` seed 205 hung: the survivor
+  of a `recover` rebooted while it was an only voter, and waited for ever for seeds that were the lost nodes. A confirmed survivor no longer waits for
+  silent nodes. A founder still does, since its state file may have been restored with it.
+
+## Results
+
+Real processes on loop-mounted ext4 volumes, three nodes unless stated, on four cores of a busy machine. The times are from the moment that the restarted nodes were live.
+
+| Fault | 0.3.0 | Now |
+|---|---|---|
+| One node is down and another reboots | No service | 2.3 s |
+| All lose power and two return | No service | 2.4 s, and 2.8 s in a second run |
+| One is down, and another moves without its state file; no worker | Not run | 2.1 s |
+| One is down, and both others move; a worker survives 20 s of dropped packets | Not run | 2.3 s |
+| The same with a worker of 0.3.0 | Not run | Waits, and serves 0.6 s after `confirm-disk` |
+| A reboot beside a peer of 0.3.0 and a dead node | Not run | 2.7 s |
+| One restored volume beside a lagging node, online and offline snapshot | Waits | Waits, as lost |
+| The same without the state file, and the lagging node was paused | Not run | Waits |
+| Two restored volumes, or the volume of a one-node cluster | Not run | Lost, by the state files |
+| Two restored volumes with their state files; a worker survives | Not run | Lost, by the worker |
+| The same without a worker | Not run | Serves from the snapshots. This is the assumption |
+
+4,000 seeds of the default rotation from 200,000 passed at 9b1c4a71, with no operator confirming a disk. So did 300 seeds each of `reboots`,
+`moved-volumes`, `confirmed-volumes` and `restored-majority`, a few commits earlier.
+
+## Cost to the main job
+
+Each WAL sync is followed by one more write of 36 bytes, which is not synced. A background thread syncs it once a second. Marks are signed twice a second.
+
+`scripts/bench-local --runs 20000 --rate 2000 --warmup 30s --duration 20s`, with one core for each node, ran seven times each at 290c25fd and 059b5c0d,
+alternately. The machine was busy with other work, and the state files were on the data disk. No answer was wrong. Medians, with ranges:
+
+| | Before | After |
+|---|---|---|
+| Acknowledgement, p50 in ms | 13.9 (13.1 to 14.1) | 13.8 (13.4 to 14.5) |
+| Acknowledgement, p99 in ms | 30.6 (25.6 to 55.6) | 28.0 (26.6 to 95.7) |
+| WAL threads, µs per send | 38.5 (33.2 to 44.4) | 41.5 (35.9 to 46.6) |
+| Threads that sync the state files, µs per send | 0.33 (0.29 to 0.37) | 0.75 (0.72 to 0.88) |
+| Event loops, µs per send | 208 (182 to 220) | 212 (201 to 220) |
+| All threads of the nodes, µs per send | 435 (385 to 633) | 473 (446 to 544) |
+
+Only the background sync is outside the noise. The three kinds of threads that the change touches add 7 µs a send, or 3%, at the median. The last row also holds
+the JIT compiler, which was still busy (225 µs in the first run), so it resolves nothing below about 10%. The write is paid for each batch, so
+a higher rate should make it cheaper for each send. That was not measured.
+
+## Planted bugs
+
+Each was a one-line change, run against the 65 cases of `DiskVerificationTest` and `StaleDiskTest`.
+
+| Change | Failures |
+|---|---|
+| The timeout alone verifies a disk | 14 |
+| No wait for contradictions | 8 |
+| A peer's rollback is ignored | 2 |
+| Old marks confirm | 2 |
+| The doubtful disk's own marks confirm | 5 |
+| A state file on the data disk confirms | 1 |
+| The state file of a copy contradicts | 1 |
+| A restarted peer confirms | 13 |
+| A paused peer confirms | 1 |
+| The state file is never synced | 1 |
+| The state file is written only at the start | 8 |
+
+Without the check of signatures, the TCP timeout or the shorter backoff, one case each of `DiskMarkTest` or `NettyNetworkTest` failed.
+
+## What it gives up
+
+0.3.0 waited, and this default loses data, if a volume is restored while a holder that was cut off or rolled back at the snapshot
+confirms it, the other replica that has the data is down, and no holder of a later mark connects. That history equals a reboot
+beside a dead node. `DiskVerificationTest.peerThatIsCutOffAtTheSnapshot…` shows it, and `disk-verification-timeout = never` keeps the old rule.
+
+A power loss of all nodes now takes at least 2 s, also when every node returns. An idle node makes one more WAL write, 2.5 s after its last.
