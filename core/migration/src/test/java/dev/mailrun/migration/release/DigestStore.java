@@ -3,6 +3,7 @@ package dev.mailrun.migration.release;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -12,6 +13,12 @@ import java.util.zip.CRC32C;
 
 /** A store in memory, with a digest of its contents that is independent of the order of writes. */
 final class DigestStore implements KeyValueReader {
+  private static final Method PATCHING_METHOD =
+      Arrays.stream(WriteBatch.Mutation.class.getMethods())
+          .filter(method -> method.getName().equals("computeValue"))
+          .findAny()
+          .orElse(null);
+
   private final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
   private long digest;
 
@@ -25,7 +32,7 @@ final class DigestStore implements KeyValueReader {
 
   void write(WriteBatch batch) {
     for (WriteBatch.Mutation mutation : batch.getMutations()) {
-      byte[] value = mutation.value();
+      byte[] value = computeValue(mutation);
       Map<byte[], byte[]> rows = getRows(mutation.table());
       byte[] previous =
           value == null ? rows.remove(mutation.key()) : rows.put(mutation.key(), value);
@@ -69,6 +76,17 @@ final class DigestStore implements KeyValueReader {
       @Override
       public void close() {}
     };
+  }
+
+  /** Releases up to 0.3.0 may write a record as a patch of the stored one. */
+  private byte[] computeValue(WriteBatch.Mutation mutation) {
+    try {
+      return PATCHING_METHOD == null
+          ? mutation.value()
+          : (byte[]) PATCHING_METHOD.invoke(mutation, this);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The call of computeValue failed", e);
+    }
   }
 
   private NavigableMap<byte[], byte[]> getRows(Table table) {

@@ -41,10 +41,13 @@ public final class SeededWorkload {
           new Profile(1, 2, 0, 30, 10_000),
           new Profile(2, 400, 1, 70, 8_000));
 
-  static final int SEED_COUNT = 24;
+  static final int SEED_COUNT = 27;
 
   /** From this seed on, {@link ExtendedFields} adds to the log, and reads are digested. */
   private static final int FIRST_EXTENDED_SEED = 12;
+
+  /** From this seed on, the log has only {@link ScriptedCases}. */
+  private static final int FIRST_SCRIPTED_SEED = 24;
 
   private static final List<Profile> EXTENDED_PROFILES =
       List.of(
@@ -119,7 +122,12 @@ public final class SeededWorkload {
 
   private List<String> executeExtended(int finalVersion) {
     // A digit is the version of one stage, and "r" restores a backup into the next one.
-    String path = List.of("3333", "1233", "133r3", "12r33", "1r333", "23r33").get(seed / 2 % 6);
+    boolean isScripted = seed >= FIRST_SCRIPTED_SEED;
+    String path =
+        isScripted
+            ? List.of("123", "13", "1r3").get(seed % 3)
+            : List.of("3333", "1233", "133r3", "12r33", "1r333", "23r33").get(seed / 2 % 6);
+    var cases = new ScriptedCases(this);
     List<String> lines = new ArrayList<>();
     for (int index = 0; index < path.length(); index++) {
       boolean restores = path.charAt(index) == 'r';
@@ -128,9 +136,14 @@ public final class SeededWorkload {
         restoreBackup(nextVersion);
       }
       version = nextVersion;
-      applyEntries(ENTRIES_PER_LINE);
+      if (isScripted) {
+        cases.applyStage();
+      } else {
+        applyEntries(ENTRIES_PER_LINE);
+      }
       lines.add("seed %d stage %d: %s".formatted(seed, lines.size(), partition.formatDigests()));
     }
+    runIds.addAll(cases.getRunIds());
     return lines;
   }
 
@@ -225,7 +238,7 @@ public final class SeededWorkload {
     if (delivery == null) {
       return;
     }
-    if (delivery.commands().isEmpty()) {
+    if (version >= 4 && ((List<?>) TracedPartition.invokeMethod(delivery, "commands")).isEmpty()) {
       lookupHandler.accept(runId, delivery);
       return;
     }
