@@ -2,6 +2,7 @@ package dev.mailrun.simulator;
 
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.host.ReplicaHost;
 import dev.mailrun.server.Node;
@@ -29,13 +30,14 @@ final class SeedCoverage {
   private static final List<Class<?>> MODULES =
       List.of(
           PartitionEngine.class,
+          EarlierVersions.class,
           RaftNode.class,
           ReplicaHost.class,
           ClusterMember.class,
           Node.class);
   private static final Pattern PACKAGES =
       Pattern.compile(
-          "dev/mailrun/(engine|migration/(log|record)|raft|replication|cluster/time|server/(partition|dispatch|scheduling))/.*");
+          "dev/mailrun/(engine|migration/record|raft|replication|cluster/time|server/(partition|dispatch|scheduling))/.*");
 
   private SeedCoverage() {}
 

@@ -71,6 +71,14 @@ final class RestoreTest {
     assertThat(target.store.dumpContents()).isEqualTo(source.store.dumpContents());
   }
 
+  @Test
+  void stepAfterTheEndOfItsRestoreSaysSo() {
+    applyAction(RESTORE_ACTION_BEGIN);
+
+    assertThat(applyStep(target, createStep(RESTORE_ACTION_FINISH)).getRestoreFinished()).isFalse();
+    assertThat(applyStep(target, createStep(RESTORE_ACTION_BEGIN)).getRestoreFinished()).isTrue();
+  }
+
   private void markRestoredInSource(String runId) {
     source.callPinned(
         runId,

@@ -26,6 +26,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
@@ -74,6 +75,17 @@ class TaskTest extends EngineTestBase {
     assertThat(run.readHistory())
         .extracting(entry -> entry.getStep().getResult())
         .containsExactly(createPayload("current"));
+  }
+
+  @Test
+  void taskOfAnAbsentRunIsLost() {
+    TestRun absent = partition.getRun("absent");
+
+    assertThat(absent.apply(Command.newBuilder().setCommit(createCommit())).getCode())
+        .isEqualTo(RESULT_CODE_TASK_LOST);
+    assertThat(
+            absent.apply(Command.newBuilder().setFailTask(FailTask.getDefaultInstance())).getCode())
+        .isEqualTo(RESULT_CODE_TASK_LOST);
   }
 
   @Test
