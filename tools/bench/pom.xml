@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.mailrun</groupId>
-      <artifactId>mailrun-migration</artifactId>
+      <artifactId>mailrun-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Opens a node's store, and replaces a corrupt one by an empty one that the node refills from its
  * peers. The corrupt files are kept, because they may be the only copy.
  */
-final class StoreDirectory {
+public final class StoreDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
 
   private final Path directory;
@@ -30,7 +30,7 @@ final class StoreDirectory {
   RecordLogStore openStore(StoreSettings settings) throws IOException {
     if (!Files.exists(corruptionMarker)) {
       try {
-        return openFiles(settings);
+        return openFiles(directory, settings);
       } catch (CorruptionException e) {
         LOG.error("Cannot open the store", e);
       }
@@ -38,10 +38,11 @@ final class StoreDirectory {
     Path target = directory.resolveSibling("store.corrupt-" + System.currentTimeMillis());
     Files.move(directory, target);
     LOG.error("Moved the corrupt store to {}; delete it once this node has caught up", target);
-    return openFiles(settings);
+    return openFiles(directory, settings);
   }
 
-  private RecordLogStore openFiles(StoreSettings settings) {
+  /** Opens the store in {@code directory}, after creating it or converting an earlier release's. */
+  public static RecordLogStore openFiles(Path directory, StoreSettings settings) {
     StoreMigration.migrateStore(directory, settings);
     return RecordLogStore.openOnRocksDb(directory, settings);
   }

@@ -2,11 +2,10 @@ package dev.mailrun.bench.preload;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.migration.store.StoreMigration;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.server.StoreDirectory;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
-import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -54,8 +53,7 @@ final class NodeStores {
 
   /** Opens the store in {@code directory} like a node, and creates it if there is none. */
   StateStore openStore(Path directory) {
-    StoreMigration.migrateStore(directory, settings);
-    return RecordLogStore.openOnRocksDb(directory, settings);
+    return StoreDirectory.openFiles(directory, settings);
   }
 
   /** Replaces each node's store by a copy of the one in {@code source}, with its own replicas. */
