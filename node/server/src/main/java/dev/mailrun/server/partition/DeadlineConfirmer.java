@@ -93,11 +93,7 @@ public final class DeadlineConfirmer {
     commitsByLeadership
         .computeIfAbsent(leadership, _ -> new ArrayDeque<>())
         .add(new HeldCommit(command, callback, isExpedited, lastRound + 1, loop.getNanoTime()));
-    if (isExpedited) {
-      expediteRound();
-    } else {
-      roundTurns.requestTurn();
-    }
+    expediteRound();
     scheduleRetry();
   }
 
