@@ -93,7 +93,11 @@ public final class DeadlineConfirmer {
     commitsByLeadership
         .computeIfAbsent(leadership, _ -> new ArrayDeque<>())
         .add(new HeldCommit(command, callback, isExpedited, lastRound + 1, loop.getNanoTime()));
-    expediteRound();
+    if (isExpedited) {
+      expediteRound();
+    } else {
+      roundTurns.requestTurn();
+    }
     scheduleRetry();
   }
 
