@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: SEND-4, SEND-9.
 
-Status: fixed, except for a purged payload of an earlier release
+Status: fixed. From version 4 a purged payload of an earlier release gives [`conflictUnknown`](../ambiguous-old-data.md)
 
 ## How it showed
 
@@ -27,7 +27,7 @@ Two tests of `PayloadLifetimeTest` failed without the fix. The tester's script e
 Each payload that leaves the record is hashed once, and its digest is 9 bytes longer. A duplicate of an event
 that an earlier version stored reads its payload. If that is already deleted, only the CRCs remain to compare.
 
-**Still open.** Expected to fail: `PayloadLifetimeTest.purgedPayloadOfVersion2ConflictsWithOneOfEqualCrcs`.
+**That case** is tested by `EarlierEventsTest.conflictWithAPurgedPayloadIsUnknownIfOnlyItsCrcsMatch`.
 
-No fix is possible. Version 2 stores and purges payload X in one history, and the colliding Y in another. A later send of Y
+Neither boolean is always right. Version 2 stores and purges payload X in one history, and the colliding Y in another. A later send of Y
 is a conflict only in the first. `IndistinguishableHistoriesTest.purgedPayloadsWithEqualCrcs` shows that both store equal bytes.

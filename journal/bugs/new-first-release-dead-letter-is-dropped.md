@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at bf3837bc.
 
-Status: fixed, except for the case under "What remains"
+Status: fixed. From version 4 the case under "What remains" is [refused](../ambiguous-old-data.md)
 
 ## Promise
 
@@ -51,7 +51,7 @@ failed without the fix. The tester's script exits with 0.
 
 An event with the same reference ID, name and payload that a client sent to the target in that interval still counts as
 the re-send. 0.1.0 stored the same bytes in both cases, so no rule can be right in both, and 0.1.0 itself answers `duplicate`.
-A re-send with another `referenceId` is delivered. `equalEventThatAClientSentUnderVersion1IsNoDuplicate` is expected to fail.
+A re-send with another `referenceId` is delivered. That is the rule of version 3; `AmbiguousResendTest` has the present tests.
 
 The two histories: 0.1.0 re-sends the letter and dies before the acknowledgement, or a client sends an equal event at that
 moment. A re-send of 0.1.0 is a query and a plain `SendEvent`, so both put the same command into the target's log, and none

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at ea95f00. Promise: DEAD-7, P2.
 
-Status: fixed
+Status: fixed. From version 4 such a re-send is [refused](../ambiguous-old-data.md), also in the cases under "By way of version 2"
 
 ## How it showed
 
@@ -36,10 +36,10 @@ time of version 1 in its build ledger. The switch to version 3 stores it, and th
 count as those of version 1. An equal event that the target accepted after that time no longer counts as the re-send.
 `resendThatVersion1DeliveredIsStoredOnceAfterAChangeAtVersion2` failed without this.
 
-**Still open** where that time is lost: in a backup of version 2, in a ledger of 64 builds, or after cluster time was set
-back. Expected to fail: `Version1RunTest.resendThatVersion1DeliveredIsStoredOnceAfterARestoreOfVersion2`.
+**Open in version 3** where that time is lost: in a backup of version 2, in a ledger of 64 builds, or after cluster time was set
+back. `AmbiguousResendTest.refusalSurvivesAChangeAtVersion2` tests version 4.
 
-For the backup no fix is possible. In one history a run closes under 0.1.0, which delivers a re-send and loses its
+For the backup no answer is always right. In one history a run closes under 0.1.0, which delivers a re-send and loses its
 acknowledgement. In another it closes under version 2, and a client sends an equal event to the target. In both, version 2
 then acknowledges another letter. A re-send must store nothing in the first, and an event in the second.
 `IndistinguishableHistoriesTest.backupsOfLettersFromVersions1And2` shows that their rows are equal.

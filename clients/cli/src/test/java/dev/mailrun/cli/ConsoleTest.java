@@ -188,6 +188,34 @@ final class ConsoleTest {
     browser.waitForText(".timeline", "Re-sent as event #1 of refund-18");
   }
 
+  /** Only data of 0.1.0 causes that refusal, so the page's fetch gives it in the node's place. */
+  @Test
+  void equalEventInTheTargetOffersToStoreBoth() throws Exception {
+    http.startWaits("order-20", "{'name': 'never'}");
+    http.startWaits("refund-20", "{'name': 'never'}");
+    http.send("order-20", "payment", "r1", "{}");
+    http.post("/v1/runs/order-20/terminate", "");
+    signIn("#/run?id=order-20");
+    browser.clickLabel("main", "Re-send");
+    browser.executeScript(
+        """
+        const fetchFromNode = window.fetch;
+        window.fetch = async (request) =>
+          request.url.endsWith('/resend') && !(await request.clone().json()).forceDuplicate
+            ? Response.json({code: 'force_required', detail: 'An equal event'}, {status: 409})
+            : fetchFromNode(request);
+        """);
+    browser.typeText("dialog [name=runId]", "refund-20");
+    assertThat(browser.readTexts("dialog [name=forceDuplicate]")).isEmpty();
+    browser.clickLabel("dialog", "Re-send event");
+    browser.waitForText("dialog .alert", "An equal event");
+
+    browser.typeText("dialog [name=workflow]", Keys.TAB, Keys.SPACE);
+    browser.clickLabel("dialog", "Re-send event");
+
+    browser.waitForText("main", "Re-sent as event #1 of refund-20");
+  }
+
   @Test
   void deadLetterThatALaterWaitHasReadIsNotLate() throws Exception {
     http.startWaits(

@@ -11,7 +11,10 @@ public enum ErrorCode {
   EVENT_NOT_FOUND,
   /** The dead letter is acknowledged, or was re-sent to another run. */
   DEAD_LETTER_RESOLVED,
-  /** A handler received the dead letter; see {@link ResendOptions#withForce}. */
+  /**
+   * A handler received the dead letter, or the target has an equal event; see {@link
+   * ResendOptions#withForce} and {@link ResendOptions#withForceDuplicate}.
+   */
   FORCE_REQUIRED,
   PAYLOAD_TOO_LARGE,
   /** The run has reached its byte quota. */

@@ -51,6 +51,7 @@ public final class MailrunClient implements AutoCloseable {
   private final long timeoutNanos;
   private final Executor callbackExecutor;
   private final PayloadCodec codec;
+  private final boolean failsOnUnknownConflict;
 
   private MailrunClient(Builder builder, RequestSession session) {
     this.session = session;
@@ -58,6 +59,7 @@ public final class MailrunClient implements AutoCloseable {
     reader = new RunReader(session, timeoutNanos);
     callbackExecutor = builder.callbackExecutor;
     codec = builder.codec;
+    failsOnUnknownConflict = builder.failsOnUnknownConflict;
   }
 
   /** Starts to configure a client of the cluster that {@code connection} names. */
@@ -68,14 +70,14 @@ public final class MailrunClient implements AutoCloseable {
   /** Starts a run of {@code workflow}, unless a run with this ID exists. */
   public StartResult start(String runId, String workflow, @Nullable Object input) {
     Command command = createCommand(runId).setStart(createStart(codec, workflow, input)).build();
-    return Commands.toStartResult(execute(command));
+    return Commands.toStartResult(checkConflict(execute(command)));
   }
 
   /** Does the same as {@link #start} without blocking. */
   public CompletableFuture<StartResult> startAsync(
       String runId, String workflow, @Nullable Object input) {
     Command command = createCommand(runId).setStart(createStart(codec, workflow, input)).build();
-    return executeAsync(command, Commands::toStartResult);
+    return executeAsync(command, result -> Commands.toStartResult(checkConflict(result)));
   }
 
   /**
@@ -106,7 +108,7 @@ public final class MailrunClient implements AutoCloseable {
       String runId, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
     Command command =
         createCommand(runId).setSend(createSend(codec, key, payload, referenceId)).build();
-    return executeAsync(command, result -> Commands.toSendResult(command, result));
+    return executeAsync(command, result -> Commands.toSendResult(command, checkConflict(result)));
   }
 
   /** Starts the run if it does not exist and sends it an event, in one atomic step. */
@@ -230,7 +232,14 @@ public final class MailrunClient implements AutoCloseable {
   }
 
   private SendResult executeSend(Command command) {
-    return Commands.toSendResult(command, execute(command));
+    return Commands.toSendResult(command, checkConflict(execute(command)));
+  }
+
+  private CommandResult checkConflict(CommandResult result) {
+    if (failsOnUnknownConflict && result.getConflictUnknown()) {
+      throw new ConflictUnknownException(result.getSequence());
+    }
+    return result;
   }
 
   private void setTimeoutHold(String runId, boolean held) {
@@ -303,6 +312,7 @@ public final class MailrunClient implements AutoCloseable {
     private Duration requestTimeout = Duration.ofSeconds(15);
     private Executor callbackExecutor = Thread::startVirtualThread;
     private PayloadCodec codec = JacksonCodec.DEFAULT;
+    private boolean failsOnUnknownConflict;
 
     private Builder(ConnectionOptions connection) {
       this.connection = connection;
@@ -332,6 +342,17 @@ public final class MailrunClient implements AutoCloseable {
     /** Sets the codec for inputs, events and awaited results. */
     public Builder codec(PayloadCodec codec) {
       this.codec = codec;
+      return this;
+    }
+
+    /**
+     * Makes a repeated send or start throw {@link ConflictUnknownException} if it cannot be
+     * compared with the first. By default it is reported like one that does not differ, because
+     * nearly all such requests are plain retries. Set this if acting on a conflict is essential and
+     * the cluster holds runs of 0.1.0 or 0.2.0.
+     */
+    public Builder failOnUnknownConflict() {
+      failsOnUnknownConflict = true;
       return this;
     }
 

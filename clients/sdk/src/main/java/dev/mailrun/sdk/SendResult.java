@@ -13,7 +13,8 @@ public sealed interface SendResult {
    * retry finds that the first attempt of this call was stored.
    *
    * @param sequence the position of the original event
-   * @param conflict whether the name or payload differs from the original, which stands
+   * @param conflict whether the name or payload is known to differ from the original, which stands;
+   *     see {@link MailrunClient.Builder#failOnUnknownConflict}
    * @param runState the status of the run now
    */
   record Duplicate(long sequence, boolean conflict, RunState runState) implements SendResult {}

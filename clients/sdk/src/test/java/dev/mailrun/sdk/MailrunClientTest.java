@@ -95,6 +95,47 @@ class MailrunClientTest {
   }
 
   @Test
+  void unknownConflictThrowsOnlyOnRequest() {
+    node.responder =
+        request ->
+            Response.newBuilder()
+                .setResult(
+                    CommandResult.newBuilder()
+                        .setCode(
+                            request.getCommand().hasStart()
+                                ? ResultCode.RESULT_CODE_ALREADY_EXISTS
+                                : ResultCode.RESULT_CODE_DUPLICATE)
+                        .setSequence(7)
+                        .setRunStatus(RunStatus.RUN_STATUS_COMPLETED)
+                        .setConflictUnknown(true));
+    assertThat(sendPayment()).isEqualTo(new SendResult.Duplicate(7, false, RunState.COMPLETED));
+    assertThat(client.start("order", "shipment", null)).isEqualTo(StartResult.ALREADY_EXISTS);
+
+    client.close();
+    client =
+        MailrunClient.builder(ConnectionOptions.of(node.address)).failOnUnknownConflict().build();
+    assertThatThrownBy(this::sendPayment).isInstanceOf(ConflictUnknownException.class);
+    assertThatThrownBy(() -> client.start("order", "shipment", null))
+        .isInstanceOf(ConflictUnknownException.class);
+    assertThatThrownBy(sendPaymentAsync()::join).hasCauseInstanceOf(ConflictUnknownException.class);
+    assertThatThrownBy(client.startAsync("order", "shipment", null)::join)
+        .hasCauseInstanceOf(ConflictUnknownException.class);
+    answerWith(ResultCode.RESULT_CODE_DUPLICATE);
+    assertThat(sendPayment()).isInstanceOf(SendResult.Duplicate.class);
+  }
+
+  @Test
+  void resendOptionsKeepForceDuplicate() throws Exception {
+    answerWith(ResultCode.RESULT_CODE_ACCEPTED);
+    var options = ResendOptions.to("refund").withForceDuplicate();
+    var unused =
+        client.resendDeadLetter(
+            "order", 1, options.withForce().withEventName("a").withStartWorkflow("refund"));
+    assertThat(node.requests.take().getCommand().getResendDeadLetter().getForceDuplicate())
+        .isTrue();
+  }
+
+  @Test
   void endsASendInFlightAsUnknownOnClose() throws Exception {
     CompletableFuture<SendResult> result = sendPaymentAsync();
     node.requests.take();

@@ -10,6 +10,7 @@ import dev.mailrun.engine.command.CommandEffects;
 import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.index.IndexEntries;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.keyscheme.KeySchemes;
@@ -224,10 +225,9 @@ public final class PartitionEngine {
     if (run.record.hasCodec()) {
       task.setCodec(run.record.getCodec());
     } else {
-      state
-          .getContext()
-          .upgrader()
-          .describeUnrecordedCodec(task, run, state.getBuilds().getProtocol1ActiveAt());
+      RunUpgrader upgrader = state.getContext().upgrader();
+      upgrader.describeUnrecordedCodec(task, run, state.getBuilds().getProtocol1ActiveAt());
+      task.setFirstWorkerUnknown(upgrader.isFirstWorkerUnknown(run));
     }
     return task.setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, state.getContext()))
         .setStateMachineVersion(state.getContext().policy().getStateMachineVersion());

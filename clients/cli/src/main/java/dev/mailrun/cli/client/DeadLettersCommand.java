@@ -1,6 +1,7 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import org.jspecify.annotations.Nullable;
@@ -102,15 +103,24 @@ public final class DeadLettersCommand {
         description = "Re-send an event that a handler received. Its effects may repeat.")
     private boolean force;
 
+    @Option(
+        names = "--force-duplicate",
+        description = "Store the event beside an equal one that 0.1.0 may have re-sent.")
+    private boolean forceDuplicate;
+
     @Override
     JsonNode execute(ApiClient client) throws IOException, InterruptedException {
-      JsonNode body =
+      ObjectNode body =
           ApiClient.createObject()
               .put("runId", targetRunId)
               .put("name", name)
               .put("referenceId", referenceId)
               .put("startWorkflow", startWorkflow)
               .put("force", force);
+      // A node of 0.3.0 refuses a field that it does not know.
+      if (forceDuplicate) {
+        body.put("forceDuplicate", true);
+      }
       return client.call(createRequest("resend").withJson(body));
     }
 

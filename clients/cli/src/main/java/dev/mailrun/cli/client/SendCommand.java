@@ -83,10 +83,13 @@ public final class SendCommand extends ClientCommand {
     if (answer.path("outcome").asText().equals("accepted")) {
       return "Accepted as event " + sequence;
     }
+    String remark = "";
+    if (answer.path("conflict").asBoolean()) {
+      remark = ", whose name or payload differs and stands";
+    } else if (answer.path("conflictUnknown").asBoolean()) {
+      remark = ", whose payload can no longer be compared and stands";
+    }
     return "Duplicate of event %d%s; the run is %s"
-        .formatted(
-            sequence,
-            answer.path("conflict").asBoolean() ? ", whose name or payload differs and stands" : "",
-            answer.path("runStatus").asText());
+        .formatted(sequence, remark, answer.path("runStatus").asText());
   }
 }

@@ -45,6 +45,8 @@ public final class StartCommand extends ClientCommand {
     output.println(PrintableText.escape(started ? "Started " + runId : runId + " already exists"));
     if (answer.path("conflict").asBoolean()) {
       output.println("Conflict: it was started with another workflow or input, which stands");
+    } else if (answer.path("conflictUnknown").asBoolean()) {
+      output.println("Conflict unknown: its first input can no longer be compared, and stands");
     }
   }
 }

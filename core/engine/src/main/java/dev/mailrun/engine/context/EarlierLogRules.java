@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.PurgeRun;
+import dev.mailrun.protocol.SendEvent;
 import java.util.Map;
 
 /**
@@ -29,6 +30,11 @@ public interface EarlierLogRules {
 
   /** Returns whether a repeated start is compared with the first, of which a digest is kept. */
   default boolean detectsStartConflicts() {
+    return true;
+  }
+
+  /** Returns whether a repeated request is told that too little remains to compare it. */
+  default boolean reportsUnknownConflicts() {
     return true;
   }
 
@@ -199,9 +205,16 @@ public interface EarlierLogRules {
     return false;
   }
 
-  /** Returns the last log time at which the run may have accepted a re-send of release 0.1.0. */
-  default long getUnrecordedResendEndTime(Run run) {
-    return run.record.getVersion1EndTime();
+  /** Returns whether a re-send is refused if 0.1.0 may have delivered its event already. */
+  default boolean refusesAmbiguousResends() {
+    return true;
+  }
+
+  /**
+   * Without that refusal, returns whether the time of an equal event makes it the re-send of 0.1.0.
+   */
+  default boolean isTakenForResend(Run run, SendEvent send, long sequence) {
+    return false;
   }
 
   /**

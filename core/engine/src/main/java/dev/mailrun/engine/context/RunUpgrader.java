@@ -50,6 +50,11 @@ public interface RunUpgrader {
    */
   default void describeUnrecordedCodec(Task.Builder task, Run run, long protocol1ActiveAt) {}
 
+  /** Returns the value of {@code Task.first_worker_unknown}. */
+  default boolean isFirstWorkerUnknown(Run run) {
+    return false;
+  }
+
   /** Returns whether a run that a client starts at {@code indexTime} must have position keys. */
   default boolean requiresPositionKeys(long indexTime, long protocol1ActiveAt) {
     return false;

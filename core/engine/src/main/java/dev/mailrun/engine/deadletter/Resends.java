@@ -106,7 +106,10 @@ public final class Resends {
                 Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
             .setPayload(run.payloads.load(letter.getPayload()))
             .setDeliveryStamp(pending.getDeliveryStamp());
-    if (run.record.getHasVersion1DeadLetters()) {
+    // In the dead letter's own run, the equal event would be the dead letter.
+    boolean isToOwnRun =
+        request.getTargetRunId().equals(run.runId) && context.rules().refusesAmbiguousResends();
+    if (run.record.getHasVersion1DeadLetters() && !request.getForceDuplicate() && !isToOwnRun) {
       send.setEarlierReferenceId(suffix).setSourceClosedAt(run.record.getClosedAt());
     }
     if (!request.getStartWorkflow().isEmpty()) {

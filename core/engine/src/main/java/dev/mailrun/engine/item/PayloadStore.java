@@ -83,7 +83,7 @@ public final class PayloadStore {
     return StoredMessages.parse(Failure.parser(), load(stored).getData());
   }
 
-  /** Deletes the data, and returns what {@link #matchesData} still needs. */
+  /** Deletes the data, and returns what {@link #compareData} still needs. */
   public StoredPayload purge(StoredPayload stored) {
     release(stored);
     return toDigest(stored);
@@ -99,7 +99,7 @@ public final class PayloadStore {
     return !stored.getPurged() && !stored.hasGroupNumber();
   }
 
-  /** Returns what {@link #matchesData} needs of {@code stored}. */
+  /** Returns what {@link #compareData} needs of {@code stored}. */
   public StoredPayload toDigest(StoredPayload stored) {
     StoredPayload.Builder digest = StoredPayload.newBuilder().setPurged(true);
     return isInline(stored)
@@ -176,14 +176,20 @@ public final class PayloadStore {
   }
 
   /** Like {@link #matchesDigest}, but confirms CRCs, which anyone can forge, by external data. */
-  public boolean matchesData(StoredPayload stored, ByteString data) {
-    boolean needsRead = stored.getExternalId() != 0 && isDigestWeak(stored);
-    return matchesDigest(stored, data)
-        && (!needsRead || loadExternal(stored.getExternalId()).equals(data));
+  public Match compareData(StoredPayload stored, ByteString data) {
+    if (!matchesDigest(stored, data)) {
+      return Match.DIFFERENT;
+    }
+    if (isInline(stored) || !isDigestWeak(stored)) {
+      return Match.EQUAL;
+    }
+    return stored.getExternalId() == 0
+        ? Match.UNKNOWN
+        : Match.fromEquality(loadExternal(stored.getExternalId()).equals(data));
   }
 
   /** Returns whether {@code stored} has only CRCs, which the current version must confirm. */
-  public boolean isDigestWeak(StoredPayload stored) {
+  private boolean isDigestWeak(StoredPayload stored) {
     return usesSha256 && stored.getSha256Prefix().isEmpty();
   }
 

@@ -15,6 +15,7 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.Cancellation;
+import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
@@ -66,12 +67,14 @@ public final class Lifecycle {
     if (refusal != null) {
       return refusal;
     }
-    CommandResult.Builder result =
-        RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
-            .setConflict(
-                context.rules().detectsStartConflicts()
-                    && StartConflicts.isConflicting(run, start));
-    return result.build();
+    Match match =
+        context.rules().detectsStartConflicts()
+            ? StartConflicts.compareStart(run, start)
+            : Match.UNKNOWN;
+    return RunResults.createBuilder(RESULT_CODE_ALREADY_EXISTS, run)
+        .setConflict(match == Match.DIFFERENT)
+        .setConflictUnknown(match == Match.UNKNOWN && context.rules().reportsUnknownConflicts())
+        .build();
   }
 
   /** Answers the start that created {@code run}. */

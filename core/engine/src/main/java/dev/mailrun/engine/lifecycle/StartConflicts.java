@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredPayload;
+import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.StartRun;
@@ -21,21 +22,22 @@ public final class StartConflicts {
     }
   }
 
-  static boolean isConflicting(Run run, StartRun start) {
-    return !start.getWorkflow().equals(run.record.getWorkflow())
-        || !matchesFirstInput(run, start.getInput().getData());
+  static Match compareStart(Run run, StartRun start) {
+    return start.getWorkflow().equals(run.record.getWorkflow())
+        ? compareFirstInput(run, start.getInput().getData())
+        : Match.DIFFERENT;
   }
 
-  private static boolean matchesFirstInput(Run run, ByteString input) {
+  private static Match compareFirstInput(Run run, ByteString input) {
     RunRecord.Builder record = run.record;
     if (!record.hasStartInput() && (record.getGeneration() > 0 || record.getHistoryPurged())) {
       // State machine version 1 kept no digest.
-      return true;
+      return Match.UNKNOWN;
     }
     StoredPayload first = record.hasStartInput() ? record.getStartInput() : record.getInput();
     boolean isAbsent = input.isEmpty() || input.equals(JSON_NULL);
-    return isAbsent
-        ? PayloadStore.getSize(first) == 0 || run.payloads.matchesData(first, JSON_NULL)
-        : run.payloads.matchesData(first, input);
+    return isAbsent && PayloadStore.getSize(first) == 0
+        ? Match.EQUAL
+        : run.payloads.compareData(first, isAbsent ? JSON_NULL : input);
   }
 }

@@ -13,6 +13,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.format.StoredEventOrBuilder;
 import dev.mailrun.engine.format.StoredPayload;
+import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Limits;
@@ -208,13 +209,13 @@ public final class Mailbox {
         || (!record.getMailboxClosed() && !queues.get(name).getClosed());
   }
 
-  /** Like {@link PayloadStore#matchesData}, but also confirms CRCs by a payload in a block. */
-  public boolean matchesPayload(long sequence, StoredEvent event, ByteString data) {
+  /** Like {@link PayloadStore#compareData}, but also confirms CRCs by a payload in a block. */
+  public Match comparePayload(long sequence, StoredEvent event, ByteString data) {
     StoredPayload stored = event.getPayload();
-    return payloads.matchesData(stored, data)
-        && (!stored.hasGroupNumber()
-            || !payloads.isDigestWeak(stored)
-            || loadPayload(sequence, stored).getData().equals(data));
+    Match match = payloads.compareData(stored, data);
+    return match == Match.UNKNOWN && stored.hasGroupNumber()
+        ? Match.fromEquality(loadPayload(sequence, stored).getData().equals(data))
+        : match;
   }
 
   public void purgePayload(long sequence, StoredEvent event) {

@@ -3,6 +3,7 @@ package dev.mailrun.engine.send;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
@@ -13,6 +14,7 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -63,12 +65,11 @@ public final class Sends {
     SendEvent send = command.getSend();
     long originalSequence = run.mailbox.findSequence(send.getReferenceId());
     if (originalSequence != 0) {
-      return describeDuplicate(run, send, originalSequence);
+      return describeDuplicate(run, send, originalSequence, context);
     }
-    String earlierId = send.getEarlierReferenceId();
-    long earlierSequence = earlierId.isEmpty() ? 0 : run.mailbox.findSequence(earlierId);
-    if (earlierSequence != 0 && mayBeVersion1Resend(run, send, earlierSequence, context)) {
-      return describeDuplicate(run, send, earlierSequence);
+    CommandResult earlierAnswer = checkEarlierResend(run, send, context);
+    if (earlierAnswer != null) {
+      return earlierAnswer;
     }
     CommandResult refusal = checkAdmission(run, send, context);
     if (refusal == null && !isNewRun) {
@@ -81,12 +82,28 @@ public final class Sends {
     return RunResults.createBuilder(RESULT_CODE_ACCEPTED, run).setSequence(sequence).build();
   }
 
-  private static boolean mayBeVersion1Resend(
-      Run run, SendEvent send, long sequence, LogContext context) {
-    long acceptedAt = run.mailbox.getEvent(sequence).getAcceptedAt();
-    return acceptedAt > send.getSourceClosedAt()
-        && acceptedAt <= context.rules().getUnrecordedResendEndTime(run)
-        && isIdentical(run, send, sequence);
+  /**
+   * Returns the answer to a re-send whose event 0.1.0 may have delivered, or null. That release
+   * stored a re-sent event exactly like one of a client, so only the operator can tell them apart.
+   * The equal event stays as long as the run, so the refusal holds for every delayed attempt.
+   */
+  private static @Nullable CommandResult checkEarlierResend(
+      Run run, SendEvent send, LogContext context) {
+    String earlierId = send.getEarlierReferenceId();
+    long sequence = earlierId.isEmpty() ? 0 : run.mailbox.findSequence(earlierId);
+    if (sequence == 0 || compareEvent(run, send, sequence) == Match.DIFFERENT) {
+      return null;
+    }
+    if (context.rules().refusesAmbiguousResends()) {
+      return RunResults.createRefusal(
+          RESULT_CODE_FORCE_REQUIRED,
+          "Its event %d has the same reference ID, name and payload. If that is a re-send by release 0.1.0, acknowledge the dead letter. Otherwise set forceDuplicate (--force-duplicate) to store both"
+              .formatted(sequence),
+          run);
+    }
+    return context.rules().isTakenForResend(run, send, sequence)
+        ? describeDuplicate(run, send, sequence, context)
+        : null;
   }
 
   /** Returns a refusal if {@code send} does not fit a run that already uses {@code usedBytes}. */
@@ -109,17 +126,21 @@ public final class Sends {
             + " bytes");
   }
 
-  private static CommandResult describeDuplicate(Run run, SendEvent send, long sequence) {
+  private static CommandResult describeDuplicate(
+      Run run, SendEvent send, long sequence, LogContext context) {
+    Match match = compareEvent(run, send, sequence);
     return RunResults.createBuilder(RESULT_CODE_DUPLICATE, run)
         .setSequence(sequence)
-        .setConflict(!isIdentical(run, send, sequence))
+        .setConflict(match == Match.DIFFERENT)
+        .setConflictUnknown(match == Match.UNKNOWN && context.rules().reportsUnknownConflicts())
         .build();
   }
 
-  private static boolean isIdentical(Run run, SendEvent send, long sequence) {
+  private static Match compareEvent(Run run, SendEvent send, long sequence) {
     StoredEvent original = run.mailbox.getEvent(sequence);
     return original.getName().equals(send.getName())
-        && run.mailbox.matchesPayload(sequence, original, send.getPayload().getData());
+        ? run.mailbox.comparePayload(sequence, original, send.getPayload().getData())
+        : Match.DIFFERENT;
   }
 
   private static @Nullable CommandResult checkAdmission(

@@ -24,6 +24,14 @@ final class DeferredUpgrader extends EarlierRunUpgrader {
     storeOrigin(
         record,
         clock.getIndexOffsetMillis() == 0 && rules.origin().hasLettersFromBeforeVersion2(record));
+    if (record.getStartedAt() <= rules.origin().version1EndTime()) {
+      record.setVersion1EndTime(rules.origin().version1EndTime());
+    }
+  }
+
+  @Override
+  public boolean isFirstWorkerUnknown(Run run) {
+    return false;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.migration.record.RunOrigin;
 import dev.mailrun.protocol.PurgeRun;
+import dev.mailrun.protocol.SendEvent;
 import java.util.Map;
 
 /** The rules of the commands of state machine versions 1 to 3. */
@@ -24,6 +25,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   @Override
   public boolean detectsStartConflicts() {
     return version >= 2;
+  }
+
+  @Override
+  public boolean reportsUnknownConflicts() {
+    return version >= 4;
   }
 
   @Override
@@ -202,8 +208,15 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
-  public long getUnrecordedResendEndTime(Run run) {
-    return Math.max(origin.version1EndTime(), run.record.getVersion1EndTime());
+  public boolean refusesAmbiguousResends() {
+    return version >= 4;
+  }
+
+  @Override
+  public boolean isTakenForResend(Run run, SendEvent send, long sequence) {
+    long acceptedAt = run.mailbox.getEvent(sequence).getAcceptedAt();
+    return acceptedAt > send.getSourceClosedAt()
+        && acceptedAt <= Math.max(origin.version1EndTime(), run.record.getVersion1EndTime());
   }
 
   @Override

@@ -122,6 +122,11 @@ public final class EarlierVersions implements Migration {
     if (RunOrigin.readFrom(metadata).hasEarlierRuns()) {
       // The sweep of version 3 stored no conversions of the upgrader.
       metadata.clearSweptEndSlot();
+      if (metadata.getVersion2StartTime() == 0) {
+        // Before a rewind, version 1 may have closed runs at higher log times.
+        metadata.setVersion1EndTime(
+            metadata.getVersion1EndTime() + metadata.getRewinds().getTotalMs());
+      }
     }
   }
 

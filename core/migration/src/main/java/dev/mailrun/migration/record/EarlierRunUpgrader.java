@@ -11,6 +11,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
 
@@ -36,8 +37,8 @@ public class EarlierRunUpgrader implements RunUpgrader {
   public boolean upgradeRecord(RunRecord.Builder record) {
     // Version 1 stored no first sequence.
     boolean hasVersion1Letters =
-        (record.getDeadLetterCount() > 0 && record.getFirstDeadLetterSequence() == 0)
-            || origin.hasLettersFromBeforeVersion2(record);
+        record.getDeadLetterCount() > 0
+            && (record.getFirstDeadLetterSequence() == 0 || origin.mayHaveClosedAtVersion1(record));
     return storeOrigin(record, hasVersion1Letters);
   }
 
@@ -56,11 +57,6 @@ public class EarlierRunUpgrader implements RunUpgrader {
     }
     if (hasVersion1Letters && !record.getHasVersion1DeadLetters()) {
       record.setHasVersion1DeadLetters(true);
-      isChanged = true;
-    }
-    if (record.getStartedAt() <= origin.version1EndTime()
-        && record.getVersion1EndTime() != origin.version1EndTime()) {
-      record.setVersion1EndTime(origin.version1EndTime());
       isChanged = true;
     }
     return isChanged;
@@ -87,6 +83,19 @@ public class EarlierRunUpgrader implements RunUpgrader {
   @Override
   public void describeUnrecordedCodec(Task.Builder task, Run run, long protocol1ActiveAt) {
     UnrecordedCodecs.describeCodec(task, run, protocol1ActiveAt);
+  }
+
+  /**
+   * A later generation without a scheme or a decision follows one that only 0.1.0 has executed, and
+   * began at version 1 or 2. They do not store when, and a resume replaces the time that shows it.
+   */
+  @Override
+  public boolean isFirstWorkerUnknown(Run run) {
+    RunRecord.Builder record = run.record;
+    return record.getGeneration() > 0
+        && record.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
+        && KeySchemes.isUndecided(record)
+        && run.history.getLength() == 0;
   }
 
   /**

@@ -23,9 +23,16 @@ public record RunOrigin(boolean skippedVersion2, long version1EndTime, long vers
   }
 
   /**
-   * Recognizes the dead letters of version 1 by their time, in a run that version 2 has changed. A
-   * rewind makes that time ambiguous.
+   * Returns false only if version 1 cannot have closed the run. A backup of version 3 has the end
+   * time in its records. A rewind before a backup leaves times that no end time bounds.
    */
+  boolean mayHaveClosedAtVersion1(RunRecord.Builder record) {
+    return record.getClosedAt() > 0
+        && (record.getClosedAt() <= Math.max(version1EndTime, record.getVersion1EndTime())
+            || record.getPrecedesRewind());
+  }
+
+  /** The rule of version 3, which misses a run after a rewind or without a start of version 2. */
   public boolean hasLettersFromBeforeVersion2(RunRecord.Builder record) {
     return record.getDeadLetterCount() > 0
         && record.getClosedAt() > 0

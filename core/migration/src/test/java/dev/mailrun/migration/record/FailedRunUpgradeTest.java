@@ -11,9 +11,12 @@ import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.migration.EarlierPartitions;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.KeyScheme;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker of 0.1.0 may have started a step of a run that it parked at state machine version 1. */
 class FailedRunUpgradeTest {
@@ -75,14 +78,50 @@ class FailedRunUpgradeTest {
     assertBuildIsReportedAfterResumptionAtVersion2();
   }
 
-  @Test
-  @ExpectedToFail("Neither earlier version stores when a generation began")
-  void resumptionAtVersion2KeepsTheEarlierBuildOfALaterGeneration() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumptionAtVersion2LeavesTheFirstWorkerOfALaterGenerationUnknown(boolean isRestored) {
     run.resume();
     run.continueAsNew();
     run.failTask(true);
+    switchToVersion(2);
+    partition.now += 1_000;
+    run.resume();
+    switchToVersion(3);
+    assertThat(run.buildTask(0, 0).getFirstWorkerUnknown()).isFalse();
+    switchToVersion(4);
+    run.failTask(true);
+    run.resume();
+    TestRun current = run;
+    if (isRestored) {
+      TestPartition restored = EarlierPartitions.createPartition(4);
+      restored.now = partition.now + 1;
+      restored.restoreRows(partition.exportRows(), 4);
+      current = restored.getRun("order");
+    }
 
-    assertBuildIsReportedAfterResumptionAtVersion2();
+    assertThat(current.buildTask(0, 0).getFirstWorkerUnknown()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, false", "2, 3, false", "2, 4, false", "2, 2, true"})
+  void firstWorkerIsKnownWithoutVersion2OrAfterALaterOne(
+      int secondVersion, int continueVersion, boolean recordsScheme) {
+    run.resume();
+    switchToVersion(secondVersion);
+    assertThat(run.buildTask(0, 0).getFirstWorkerUnknown()).isFalse();
+    if (secondVersion > 1) {
+      switchToVersion(continueVersion);
+    }
+    if (recordsScheme) {
+      run.commit(
+          Commands.createCommit(Commands.createStep("quote", "1"))
+              .setKeyScheme(KeyScheme.KEY_SCHEME_POSITION));
+    }
+    run.continueAsNew();
+    switchToVersion(4);
+
+    assertThat(run.buildTask(0, 0).getFirstWorkerUnknown()).isFalse();
   }
 
   private void assertBuildIsReportedAfterResumptionAtVersion2() {

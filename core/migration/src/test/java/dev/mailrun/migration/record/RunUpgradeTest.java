@@ -118,7 +118,6 @@ class RunUpgradeTest {
   private static void assertIsConverted(RunRecord.Builder record) {
     assertThat(record.hasOccurrenceKeysAllowed()).isTrue();
     assertThat(record.getOccurrenceKeysAllowed()).isFalse();
-    assertThat(record.getVersion1EndTime()).isEqualTo(TestPartition.START_TIME);
   }
 
   private void reportSweep(PurgeRun.Builder purge) {

@@ -96,7 +96,11 @@ final class BuildTracker {
   Build prepareTask(Task.Builder task, RunHandle run, WorkerHello worker) {
     Build build = addHolder(task.getWorkflow(), worker);
     var earlierBuilds = build.findEarlierBuilds(run);
-    if (earlierBuilds != null) {
+    if (task.getFirstWorkerUnknown() && worker.getProtocolVersion() < 4) {
+      // Such a worker cannot park for the choice. A worker of 0.2.0 has recorded its scheme before
+      // any step whose key depends on it, so position keys repeat the keys of both releases.
+      task.setEarlierBuilds(EarlierBuilds.newBuilder().setPositionKeys(true));
+    } else if (earlierBuilds != null) {
       task.setEarlierBuilds(earlierBuilds);
     }
     RestoredVersions restored = build.findRestoredVersions(run);

@@ -66,7 +66,8 @@ final class DeadLetterRoutes {
 
   private void resendDeadLetter(Exchange exchange) {
     JsonBody body =
-        exchange.parseJsonBody("runId", "name", "referenceId", "startWorkflow", "force");
+        exchange.parseJsonBody(
+            "runId", "name", "referenceId", "startWorkflow", "force", "forceDuplicate");
     var request =
         ResendDeadLetter.newBuilder()
             .setSequence(exchange.getPathNumber("{sequence}"))
@@ -75,6 +76,7 @@ final class DeadLetterRoutes {
             .setReferenceId(readOptionalName(body, "referenceId"))
             .setStartWorkflow(readOptionalName(body, "startWorkflow"))
             .setForce(body.getBoolean("force"))
+            .setForceDuplicate(body.getBoolean("forceDuplicate"))
             .setRequestToken(ThreadLocalRandom.current().nextLong() | 1);
 
     runs.submit(

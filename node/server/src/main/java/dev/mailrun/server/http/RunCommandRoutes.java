@@ -63,7 +63,7 @@ final class RunCommandRoutes {
           HttpResponseStatus.OK,
           json -> {
             json.writeStringField("outcome", "already_exists");
-            json.writeBooleanField("conflict", result.getConflict());
+            RunJson.writeConflict(json, result);
           });
     }
     throw Problem.fromResult(result.getCode(), result.getMessage());

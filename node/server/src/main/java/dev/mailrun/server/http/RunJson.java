@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Failure;
@@ -146,6 +147,13 @@ final class RunJson {
 
   static void writeStatus(JsonGenerator json, String field, RunStatus status) throws IOException {
     Json.writeEnum(json, field, status, STATUS_PREFIX);
+  }
+
+  static void writeConflict(JsonGenerator json, CommandResult result) throws IOException {
+    json.writeBooleanField("conflict", result.getConflict());
+    if (result.getConflictUnknown()) {
+      json.writeBooleanField("conflictUnknown", true);
+    }
   }
 
   static void writeTime(JsonGenerator json, String field, boolean present, long epochMillis)

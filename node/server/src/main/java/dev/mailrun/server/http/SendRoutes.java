@@ -102,7 +102,7 @@ final class SendRoutes {
               json -> {
                 json.writeStringField("outcome", "duplicate");
                 json.writeNumberField("sequence", result.getSequence());
-                json.writeBooleanField("conflict", result.getConflict());
+                RunJson.writeConflict(json, result);
                 RunJson.writeStatus(json, "runStatus", result.getRunStatus());
               });
       default ->

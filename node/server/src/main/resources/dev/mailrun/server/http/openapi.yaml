@@ -886,6 +886,7 @@ components:
         referenceId: {type: string, description: The end of the new reference ID.}
         startWorkflow: {type: string}
         force: {type: boolean, description: Required unless the cause is unread.}
+        forceDuplicate: {type: boolean, description: Stores the event beside an equal one that 0.1.0 may have re-sent.}
     Init:
       type: object
       properties:
@@ -902,6 +903,7 @@ components:
           enum: [started, already_exists, cancel_requested, terminated, resumed, unchanged, acknowledged,
             closed, loaded, held, released]
         conflict: {type: boolean, description: The workflow or input differs from the first start.}
+        conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
     BackupSession:
       type: object
       required: [time, slotRanges]
@@ -948,6 +950,7 @@ components:
         outcome: {const: duplicate}
         sequence: {type: integer}
         conflict: {type: boolean, description: The name or payload differs from the original.}
+        conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
         runStatus: {$ref: "#/components/schemas/RunStatus"}
     Failure:
       type: object

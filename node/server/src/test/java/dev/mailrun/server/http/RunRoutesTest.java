@@ -54,6 +54,28 @@ class RunRoutesTest {
     assertThat(getSend().getName()).isEqualTo(expected);
   }
 
+  @Test
+  void unknownConflictIsAFieldBesideTheBoolean() throws Exception {
+    var result = CommandResult.newBuilder().setSequence(7).setConflictUnknown(true);
+    harness.nextResults.add(result.setCode(ResultCode.RESULT_CODE_DUPLICATE).build());
+    harness.nextResults.add(result.setCode(ResultCode.RESULT_CODE_ALREADY_EXISTS).build());
+
+    assertThat(harness.request(SEND + "?referenceId=r1", "").body())
+        .contains("\"conflict\":false,\"conflictUnknown\":true");
+    assertThat(harness.request("PUT /v1/runs/r", "{\"workflow\": \"w\"}").body())
+        .contains("\"conflict\":false,\"conflictUnknown\":true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendPassesForceDuplicate(boolean isSet) throws Exception {
+    harness.request(
+        "POST /v1/dead-letters/r/1/resend",
+        "{\"runId\": \"t\", \"force\": true, \"forceDuplicate\": " + isSet + "}");
+    assertThat(harness.commands.getFirst().getResendDeadLetter().getForceDuplicate())
+        .isEqualTo(isSet);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"%", "a%2", "%zz", "%+1", "%FF", "%C0%AF", "%ED%A0%80", ""})
   void invalidSegmentsAreRefused(String segment) throws Exception {

@@ -9,8 +9,10 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
 import dev.mailrun.sdk.internal.codec.CodecRules;
 import dev.mailrun.sdk.internal.codec.ThreadRules;
+import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import dev.mailrun.sdk.internal.migration.CodecRecords;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
+import dev.mailrun.sdk.internal.migration.FirstWorkers;
 import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.TerminalException;
@@ -39,20 +41,23 @@ public final class HandlerExecution implements Runnable {
   private final HistoryCursor cursor;
   private final ValueConverter values;
   private final ReplayContext context;
+  private final @Nullable AmbiguousHistoryException ambiguity;
 
   /** Prepares an execution; {@code history} starts at position 0. */
   public HandlerExecution(
       WorkflowDefinition<?> definition,
       HandlerEnvironment environment,
-      Task task,
+      Task deliveredTask,
       HistorySlice history,
       TaskOwner owner) {
+    Set<ReplayAssumption> assumptions = selectAssumptions(definition, deliveredTask.getRunId());
+    Task task = FirstWorkers.applyAssumptions(deliveredTask, assumptions);
+    this.ambiguity = FirstWorkers.findAmbiguity(task, assumptions);
     this.definition = definition;
     this.input = task.getInput();
     this.signals = new StepSignals(task.getCancelRequested());
-    this.gate = new HandlerGate(owner, environment, this::reportEndlessUnwind);
+    this.gate = new HandlerGate(owner, environment, assumptions, this::reportEndlessUnwind);
     boolean hasPositionKeys = StepKeys.selectScheme(task) == KeyScheme.KEY_SCHEME_POSITION;
-    Set<ReplayAssumption> assumptions = selectAssumptions(definition, task.getRunId());
     CodecRecord codecRecord = CodecRecords.selectRecord(task, hasPositionKeys, assumptions);
     var earlierDecoder = new EarlierDecoder(definition.codec(), task, hasPositionKeys, assumptions);
     var buffer = new CommitBuffer(task, createPolicy(definition), codecRecord);
@@ -131,6 +136,9 @@ public final class HandlerExecution implements Runnable {
   }
 
   private void runToEnd() throws Exception {
+    if (ambiguity != null) {
+      throw cursor.crash(ambiguity);
+    }
     try {
       Payload result = encodeResult(invokeHandler(definition));
       throw cursor.finish("completion", commit -> commit.setComplete(result));

@@ -2,9 +2,12 @@ package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.migration.FirstWorkers;
+import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -24,6 +27,7 @@ final class HandlerGate {
   private record Resumption(TaskOwner owner, HistorySlice history) {}
 
   private final HandlerEnvironment environment;
+  private final Set<ReplayAssumption> assumptions;
   private final Supplier<Decision> endlessUnwindDecision;
   private volatile CompletableFuture<@Nullable Resumption> resumption = new CompletableFuture<>();
   private @Nullable TaskOwner owner;
@@ -34,7 +38,11 @@ final class HandlerGate {
   private int callsWhileUnwinding;
 
   HandlerGate(
-      TaskOwner owner, HandlerEnvironment environment, Supplier<Decision> endlessUnwindDecision) {
+      TaskOwner owner,
+      HandlerEnvironment environment,
+      Set<ReplayAssumption> assumptions,
+      Supplier<Decision> endlessUnwindDecision) {
+    this.assumptions = assumptions;
     this.owner = owner;
     this.environment = environment;
     this.endlessUnwindDecision = endlessUnwindDecision;
@@ -77,7 +85,7 @@ final class HandlerGate {
 
   /** Returns the task for which the handler is running, which changes when it is resumed. */
   Task getTask() {
-    return Objects.requireNonNull(owner).getTask();
+    return FirstWorkers.applyAssumptions(Objects.requireNonNull(owner).getTask(), assumptions);
   }
 
   /** Returns cluster time, or {@code wallClockMillis} if the task does not state it. */

@@ -12,6 +12,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
@@ -238,6 +239,24 @@ final class CodecVersionTest implements TaskOwner {
     assumptions.remove(ReplayAssumption.LAST_WORKER_WAS_0_2_0);
     assumptions.add(ReplayAssumption.LAST_WORKER_WAS_0_1_0);
     assertThat(getResult(Order.class, handler)).isEqualTo(hashed.toString());
+  }
+
+  @Test
+  void generationWithAnUnknownFirstWorkerParksUntilItsKeySchemeIsChosen() {
+    task.setFirstWorkerUnknown(true).clearKeyScheme().clearEarlierBuilds();
+    Workflow<Void, String> handler = (context, input) -> "v" + context.getVersion("change", 1);
+
+    assertParksFor(ReplayAssumption.LAST_WORKER_WAS_0_1_0, Void.class, handler);
+
+    assumptions.add(ReplayAssumption.LAST_WORKER_WAS_0_2_0);
+    assertThat(runUntilDecision(Void.class, handler, false).getCommit().getKeyScheme())
+        .isEqualTo(KEY_SCHEME_OCCURRENCE);
+    assertThat(getResult(Void.class, handler)).isEqualTo("v1");
+    assumptions.clear();
+    assumptions.add(ReplayAssumption.LAST_WORKER_WAS_0_1_0);
+    assertThat(runUntilDecision(Void.class, handler, false).getCommit().getKeyScheme())
+        .isEqualTo(KeyScheme.KEY_SCHEME_POSITION);
+    assertThat(getResult(Void.class, handler)).isEqualTo("v0");
   }
 
   @Test

@@ -83,13 +83,28 @@ export function createDeadLetterActions(runId, event, reload) {
     ` #${event.sequence} of `,
     createName(runId),
   ];
-  const resend = () =>
+  const resend = () => {
+    // Empty until a target refuses because of an equal event. The choice is for that target alone.
+    const duplicateChoice = createElement('div');
+    const offerDuplicate = (error) => {
+      if (error.code === 'force_required') {
+        duplicateChoice.replaceChildren(
+          createInput('Store it although that run has an equal event', 'forceDuplicate', {
+            type: 'checkbox',
+          }),
+        );
+      }
+      throw error;
+    };
     openDialog(
       {
         title: createTitle('Re-send'),
         explanation: 'The event moves to one run. If that run refuses it, it stays a dead letter.',
         fields: [
-          createInput('Target run ID', 'runId', {required: true}),
+          createInput('Target run ID', 'runId', {
+            required: true,
+            oninput: () => duplicateChoice.replaceChildren(),
+          }),
           createInput('Workflow to start if that run does not exist', 'workflow'),
           event.cause !== 'unread' && createDeadLetterDetail(event),
           event.cause !== 'unread' &&
@@ -97,21 +112,24 @@ export function createDeadLetterActions(runId, event, reload) {
               type: 'checkbox',
               required: true,
             }),
+          duplicateChoice,
         ],
         submitLabel: 'Re-send event',
-        submit: async ({runId: targetRunId, workflow, force}) => {
+        submit: async ({runId: targetRunId, workflow, force, forceDuplicate}) => {
           const startsRun = workflow && (await isRunMissing(targetRunId));
           const result = await postJson([...path, 'resend'], {
             runId: targetRunId,
             startWorkflow: workflow || undefined,
             force: force ? true : undefined,
-          });
+            forceDuplicate: forceDuplicate ? true : undefined,
+          }).catch(offerDuplicate);
           const remark = startsRun ? ` of a new run of the workflow "${workflow}"` : '';
           return describeOutcome(result) + remark;
         },
       },
       reload,
     );
+  };
   const acknowledge = () =>
     openDialog(
       {
@@ -216,9 +234,14 @@ function openSendDialog(run, reload) {
   );
 }
 
-function describeOutcome({outcome, sequence, conflict}) {
+function describeOutcome({outcome, sequence, conflict, conflictUnknown}) {
   const position = sequence ? ` as event #${sequence}` : '';
-  const remark = conflict ? '. That event has another name or payload, and stands' : '';
+  let remark = '';
+  if (conflict) {
+    remark = '. That event has another name or payload, and stands';
+  } else if (conflictUnknown) {
+    remark = '. Its payload can no longer be compared, and stands';
+  }
   return `Outcome: ${outcome.replaceAll('_', ' ')}${position}${remark}`;
 }
 
