@@ -31,6 +31,10 @@ that resumes them, and that build takes its latest version.
 A partition knows only the builds that got its tasks, and an idle one remembers a build from weeks ago. So the backup combines all partitions: the active builds, or else
 those that became inactive last. That needed the time of the deactivation in the ledger, and keeping a last build that has lost no task.
 
+An independent tester, a model, found that this missed a build which was deployed while all runs waited: a partition logs a build only with its first task. The backup named
+the previous build, and a restore with that one executed the other branch in 30 of 30 runs. The capture now adds the builds of each node's attached workers. Logging a build when it
+attaches would also cover one that stops again before the backup without any task, but would put every workflow of a worker into every partition's checkpoints.
+
 A backup of a restored cluster has runs that depend on two sets of builds. Each keeps the earlier backup's only build, and is certain only if the two agree.
 Marking them all uncertain was simpler, but would park runs in the common case of one build and a restored state that nobody needed to end.
 

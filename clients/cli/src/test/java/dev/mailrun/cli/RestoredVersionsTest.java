@@ -67,6 +67,25 @@ final class RestoredVersionsTest {
                 "after-end", Set.of(2)));
   }
 
+  @Test
+  void backupNamesABuildThatHasHadNoTask(@TempDir Path directory) throws Exception {
+    try (TestCluster source = TestCluster.start(directory, 1, 0);
+        MailrunClient client = connect(source)) {
+      try (Worker _ = startWorker(source, "first", 1)) {
+        client.start("waiting", "order", 0);
+        source.getHttp(0).waitForOpenWait("waiting");
+      }
+      try (Worker idle = startWorker(source, "second", 2)) {
+        assertThat(idle.awaitAttached(TestCluster.TIMEOUT)).isTrue();
+
+        TestInstallation.Result backup =
+            source.runCommand("backup", directory.resolve("backup.zip").toString());
+
+        assertThat(backup.output()).containsPattern("Last builds .*second");
+      }
+    }
+  }
+
   private void backUpAndShip(TestCluster source, String file) throws Exception {
     try (MailrunClient client = connect(source);
         Worker _ = startWorker(source, "first", 1)) {

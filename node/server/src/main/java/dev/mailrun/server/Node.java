@@ -196,7 +196,7 @@ public final class Node {
 
   /** Starts this node's part in a backup. The previous session must be closed. */
   public BackupSession openBackupSession(String backupId) {
-    return new BackupSession(backupId, partitions);
+    return new BackupSession(backupId, partitions, dispatcher.listAttachedBuilds());
   }
 
   /** A node that is warming up asks for no leadership, but votes and can be elected. */

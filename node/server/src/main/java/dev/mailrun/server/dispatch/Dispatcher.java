@@ -12,6 +12,7 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.protocol.SuspectReport;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.TaskTokens;
@@ -22,6 +23,7 @@ import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -393,6 +395,21 @@ public final class Dispatcher {
 
   private WorkerPool getPool(String workflow) {
     return requireNonNull(poolsByWorkflow.get(workflow));
+  }
+
+  /** Returns each build of each workflow that has a worker on this node. */
+  public List<SourceBuild> listAttachedBuilds() {
+    List<SourceBuild> builds = new ArrayList<>();
+    for (WorkerPool pool : poolsByWorkflow.values()) {
+      pool.getSessions().stream()
+          .map(worker -> worker.hello.getBuildId())
+          .distinct()
+          .map(
+              buildId ->
+                  SourceBuild.newBuilder().setWorkflow(pool.workflow).setBuildId(buildId).build())
+          .forEach(builds::add);
+    }
+    return builds;
   }
 
   private List<Long> listInstanceIds(String workflow, String buildId, int protocolVersion) {

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class BackupSession {
   private final DeliveryGate gate;
   private final List<Leadership> leaderships;
   private final List<SlotRange> slotRanges;
+  private final List<SourceBuild> attachedBuilds;
   private State state = State.BLOCKING;
   private EventLoop.ScheduledTask timeout;
   private StateStore.@Nullable Snapshot snapshot;
@@ -56,8 +58,14 @@ public final class BackupSession {
   private long nextChunkIndex;
   private List<SourceBuild> lastBuilds = List.of();
 
-  /** Opens a session. The node's previous one must be closed. */
-  public BackupSession(String backupId, Partitions partitions) {
+  /**
+   * Opens a session. The node's previous one must be closed.
+   *
+   * @param attachedBuilds those of the node's workers. A partition logs a build only with its first
+   *     task
+   */
+  public BackupSession(String backupId, Partitions partitions, List<SourceBuild> attachedBuilds) {
+    this.attachedBuilds = attachedBuilds;
     this.backupId = backupId;
     context = partitions.getContext();
     gate = partitions.getDeliveryGate();
@@ -132,10 +140,10 @@ public final class BackupSession {
               new RunRowReader(opened, List.of(slotRanges.get(index))),
               leaderships.get(index).getEngine().createBackupExporter()));
     }
-    lastBuilds =
-        LastBuilds.selectLast(
-            leaderships.stream()
-                .flatMap(leader -> LastBuilds.streamCandidates(leader.getEngine().getBuilds())));
+    Stream<SourceBuild> loggedBuilds =
+        leaderships.stream()
+            .flatMap(leader -> LastBuilds.streamCandidates(leader.getEngine().getBuilds()));
+    lastBuilds = LastBuilds.selectLast(Stream.concat(loggedBuilds, attachedBuilds.stream()));
     return endStep(State.SNAPSHOT_TAKEN);
   }
 
