@@ -26,7 +26,6 @@ class RangeCompactorTest {
   @CsvSource({"20, 71", "200, 0"})
   void judgesTheDeletionsOfAReopenedFamilyByAllItsFiles(
       int deletionsPerFile, int expectedLevel0FileCount) throws Exception {
-    RocksStateStore.open(directory, StoreSettings.DEFAULT).close();
     try (var options = new RocksOptions(StoreSettings.DEFAULT.withMaxOpenFiles(1_000))) {
       options.families.forEach(
           family ->
