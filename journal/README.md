@@ -1,0 +1,120 @@
+# Journal
+
+Each note records one design decision: the problem, every option with its numbers, what failed, and why one was chosen. Notes are
+history, so they name files, figures and behaviour as they were at the time. The [manual](../README.md#documentation) describes the present.
+
+[`bugs/`](bugs) has a note on each bug. The reproduction scripts that those notes name were replaced by regression tests; `git show
+b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproductions) keeps those that no test covers.
+
+## Runs and workflows
+
+- [The structure of the engine](engine-structure.md)
+- [How wait outcomes and timers are recorded](wait-outcomes-and-timers.md)
+- [The run record and its cache](run-record.md)
+- [Sealed history](sealed-history.md)
+- [Accounting for events that a handler read](event-accounting.md)
+- [Timeout holds and cluster settings](timeout-holds.md)
+- [Order of pipelined sends](ordered-sends.md)
+- [Sends between runs are bound to an instance](deliveries-by-instance.md)
+- [Batches of children](child-batches.md)
+- [Replay and suspension](replay-and-suspension.md)
+- [Recorded scopes and loop state](recorded-scopes.md)
+- [Version markers in a rolling deploy](version-markers.md)
+- [The life of a task](task-lifecycle.md)
+- [Retrying runs that were parked for worker crashes](crash-retries.md)
+- [How fast a new worker reaches its backlog](worker-start.md)
+
+## Values
+
+- [Values](values.md)
+- [Value shapes in place of bytecode analysis](value-shapes.md)
+- [Kotlin, Jackson 3 and generated models](kotlin-and-jackson-3.md)
+
+## Storage
+
+- [Storage layout](storage-layout.md)
+- [The record log](record-log.md)
+- [RocksDB tuning](rocksdb-tuning.md)
+- [Compaction at five million runs a node](compaction.md)
+- [Write-ahead log: a torn tail or a damaged one](write-ahead-log.md)
+- [One log for all groups: records, truncation, snapshots and splits](shared-wal.md)
+- [Online backup and restore](backup.md)
+- [A restore never guesses a version](restored-versions.md)
+
+## Replication and membership
+
+- [Choice of consensus implementation](consensus-implementation.md)
+- [Followers: execute commands, or store the leader's writes](follower-apply.md)
+- [A restarted node stores its leaders' checkpoints](checkpoint-history.md)
+- [Catching up without harming live traffic](catch-up.md)
+- [A snapshot that needs no log](snapshot-changes.md)
+- [Restart time, and cold nodes under load](restart.md)
+- [Recovery rule: deciding that a disk has lost data](recovery-rule.md)
+- [Rebooted disks: telling a reboot from a restored volume](rebooted-disks.md)
+- [One holder for each identity](identity.md)
+- [Forming a cluster, and a node's identity](cluster-formation.md)
+- [Placement and the controller](placement.md)
+- [Hosts as failure domains](failure-domains.md)
+- [Load estimates in the map](recorded-load.md)
+- [Fitness to lead](fitness.md)
+
+## Time
+
+- [Cluster time](cluster-time.md)
+- [A majority of all clocks, and log time that has run ahead](clock-majority.md)
+- [Catch-ups, and a suspension beside restarted nodes](clock-lag.md)
+- [Only a command sets cluster time back](explicit-time-corrections.md)
+- [Deadlines from confirmed time, which never move](confirmed-deadlines.md)
+
+## Network and load
+
+- [Wire protocol and client routing](wire-protocol.md)
+- [Resolving host names](host-names.md)
+- [The HTTP server](http-server.md)
+- [New TLS connections, and the gateway](gateway.md)
+- [Credentials and TLS](security.md)
+- [One linger for each acknowledgement, and warm leaders](turns.md)
+- [One scheduler for due work](scheduler.md)
+- [Pacing and admission](pacing-and-admission.md)
+- [Overload with senders that retry](overload.md)
+- [Resource limits](resource-limits.md)
+
+## Earlier releases
+
+- [Programs of 0.1.0 and 0.2.0 are refused, and their data is kept](old-binaries.md)
+- [Old data that has two meanings](ambiguous-old-data.md)
+- [Replays that would have to guess](ambiguous-replays.md)
+
+## Performance
+
+- [The baseline](baseline.md)
+- [The load generator](load-generator.md)
+- [Benchmarking long runs](long-workloads.md)
+- [Workloads other than shipments](other-workloads.md)
+- [Traffic that the product was not tuned to](traffic-mixes.md)
+- [CPU per send on three nodes of two cores](cpu-per-send.md)
+- [The engine's cost per send](engine-cpu.md)
+- [The event loop's CPU for a send](event-loop-cpu.md)
+- [The cost of a long run's event in steady state](long-run-cost.md)
+- [The latency tail on two cores](tail-latency.md)
+- [40,000 HTTP sends a second](http-load.md)
+- [Twelve nodes under the target load](fleet-load.md)
+- [Performance of 0.1.0](performance-0.1.0.md)
+- [Timing against 0.1.0](timing-against-0.1.0.md)
+- [What the fixes cost together](cost-of-the-fixes.md)
+
+## Tests and reviews
+
+- [Tests of the cluster faults of 0.1.0](cluster-fault-audit.md)
+- [An independent check of the core under faults](core-check.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Check of handler fixes against the release](handler-fault-check.md)
+- [What the code assumes of its libraries](library-audit.md)
+- [The new-user trial](new-user-trial.md)
+- [Independent check of deploys, upgrades and operator commands](operator-check.md)
+- [Planted bugs](planted-bugs.md)
+- [Review of the tests that changed with the fixes](review-of-changed-tests.md)
+- [Review of changed tests and of versions 1 and 2, up to 4de6d4b8](review-of-tests-and-versions.md)
+- [The deterministic simulator](simulator.md)
+- [Independent reading of the record log and the hot path](store-review.md)
+- [Independent review of changed tests](test-review.md)
