@@ -54,9 +54,16 @@ export async function createTimeline(run, reload) {
   return createCard('Timeline', lanes, list, footer);
 }
 
-export function describeWait({names, deadline}) {
+export function describeWait({names, deadline, postponedMs}) {
   const events = names.flatMap((name, index) => [index === 0 ? 'for ' : ' or ', createName(name)]);
-  return deadline == null ? events : [...events, ` until ${formatTime(deadline)}`];
+  return deadline == null
+    ? events
+    : [...events, ` until ${formatDeadline(deadline, postponedMs)}`];
+}
+
+function formatDeadline(deadline, postponedMs) {
+  const postponement = postponedMs ? `, postponed by ${formatDuration(postponedMs)}` : '';
+  return formatTime(deadline) + postponement;
 }
 
 export function describeIteration({name, iterationCount}) {
@@ -216,7 +223,10 @@ function describeEntry(entry) {
 /** An outcome is placed at the time of its recording, which a hold puts after the deadline. */
 function describeWaitEntry(wait) {
   const isSleep = wait.names.length === 0;
-  const timeout = wait.deadline == null ? 'No timeout' : `Until ${formatTime(wait.deadline)}`;
+  const timeout =
+    wait.deadline == null
+      ? 'No timeout'
+      : `Until ${formatDeadline(wait.deadline, wait.postponedMs)}`;
   const opening = {
     time: wait.openedAt,
     lane: 'handler',
