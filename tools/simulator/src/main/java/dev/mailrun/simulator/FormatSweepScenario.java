@@ -117,7 +117,7 @@ final class FormatSweepScenario {
       simulation.faults.listMembers().forEach(scenario::checkTimerGroup);
     }
     scenario.checkLastRead(operator);
-    scenario.checkResend(operator, sourceVersion);
+    scenario.checkResend(operator);
     scenario.checkUnreadEventPolicy(operator);
     QueryResult firstPage = scenario.listSourceRuns(QueryResult.getDefaultInstance());
     scenario.checkUpgradedTasks();
@@ -283,15 +283,29 @@ final class FormatSweepScenario {
     run.unpin();
   }
 
-  private void checkResend(Operator operator, int sourceVersion) {
+  /** A backup of version 2 does not show whether version 1 closed the run. */
+  private void checkResend(Operator operator) {
     Command.Builder resend = Command.newBuilder().setRunId("closed");
     resend.getResendDeadLetterBuilder().setSequence(1).setTargetRunId("target").setRequestToken(1);
+    List<CommandResult> results = new ArrayList<>();
+    operator.submitCommand(resend.build(), results::add);
+    simulation.cluster.waitUntil(
+        "the re-send is answered", () -> !results.isEmpty(), Operator.TIMEOUT);
+    if (results.getFirst().getCode() != ResultCode.RESULT_CODE_FORCE_REQUIRED) {
+      throw new Violation("DEAD-7", "an ambiguous re-send was answered " + results.getFirst());
+    }
+    checkTargetEventCount(operator, 1);
+    resend.getResendDeadLetterBuilder().setRequestToken(2).setForceDuplicate(true);
     operator.executeCommands(Stream.of(resend.build()));
+    checkTargetEventCount(operator, 2);
+    operator.executeCommands(Stream.of(RestoreScenario.createTermination("target")));
+  }
+
+  private static void checkTargetEventCount(Operator operator, long expectedCount) {
     long eventCount = operator.describeRun("target").getEventCount();
-    if (eventCount != (sourceVersion == 1 ? 1 : 2)) {
+    if (eventCount != expectedCount) {
       throw new Violation("DEAD-7", "the target of a re-send has " + eventCount + " events");
     }
-    operator.executeCommands(Stream.of(RestoreScenario.createTermination("target")));
   }
 
   private List<RunRow> readSourceRows() {
