@@ -67,6 +67,10 @@ My first condition compared the run's start with the last activity of a 0.1.0 wo
 0.2.0 records a scheme when it continues as new, and later versions record a decision. So a later generation with neither, and
 without a history, is exactly this case. The flag is computed for each task and stores nothing.
 
+With a history, the time of its last entry bounds when a task was lost. 0.3.0 used it only if the entry was in the record and the
+run had not failed since, so a run could otherwise take both branches of a change. That was no ambiguity, only a saved read. The
+dispatch of a run without a key scheme now reads the entry; the run's next commit records a scheme.
+
 ## Tests
 
 `AmbiguousResendTest`, `EarlierEventsTest`, `FailedRunUpgradeTest`, `UnknownFirstWorkerTest`, `CodecVersionTest`, and one test each

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model. Promise: STEP-2, DEPLOY-3.
 
-Status: fixed. From version 4 a later generation with an empty history [parks for a choice](../ambiguous-old-data.md). Open for the version of a change if the last entry is outside the record
+Status: fixed. From version 4 a later generation with an empty history [parks for a choice](../ambiguous-old-data.md). A dispatch now reads a last entry that is outside the record
 
 **How it showed.** 16 of 16 runs that a 0.1.0 worker had parked in their first step repeated it under a new key on the next build, or took the new branch after the old one.
 
@@ -16,7 +16,7 @@ Status: fixed. From version 4 a later generation with an empty history [parks fo
 
 **Test.** `FailedRunUpgradeTest`, which failed without the fix. The tester's script exits with 0.
 
-**Open in version 3** if that entry is outside the record, which a dispatch would have to read, and for the empty history of a later generation.
+**Open in 0.3.0** if that entry is outside the record, which a dispatch would have to read, and for the empty history of a later generation.
 
 The second case has no exact answer. In one history a generation begins under 0.1.0, parks in its first step and is resumed at version 2. In another it begins at the time of that resume, and a worker of the second release loses its first step. The first needs position keys, the second occurrence keys. `IndistinguishableHistoriesTest.resumedGenerationAndNewGeneration` shows that both store equal bytes.
 

@@ -192,7 +192,7 @@ public class BuildLedger {
   /** Describes the builds other than {@code current} that may have lost a task of {@code run}. */
   public @Nullable EarlierBuilds findEarlierBuilds(BuildRecord current, RunHandle run) {
     RunRecord.Builder record = Objects.requireNonNull(run.getRun()).record;
-    long runnableSince = RunnableTime.getRunnableSince(record);
+    long runnableSince = RunnableTime.findRunnableSince(run.getRun());
     EarlierBuilds earlierBuilds = findEarlierBuilds(current, runnableSince);
     if (earlierBuilds == null || hasUnknownBuilds(runnableSince)) {
       return earlierBuilds;

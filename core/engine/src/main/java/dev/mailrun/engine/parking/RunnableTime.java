@@ -4,6 +4,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEntry;
 import dev.mailrun.engine.format.StoredListOrBuilder;
 import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
@@ -25,6 +26,21 @@ public final class RunnableTime {
     // A failure at version 1 leaves only its retry time, which a later version records instead.
     long startedAt = PartitionClock.toIndexTime(record, record.getStartedAt());
     return Math.min(recorded, Math.max(startedAt, recorded - Parking.MAX_RETRY_DELAY_MILLIS));
+  }
+
+  /**
+   * Like {@link #getRunnableSince}, but reads the last entry of a run without a key scheme,
+   * wherever it is stored. So a resume before version 3 hides no lost task, also after a later
+   * failure.
+   */
+  public static long findRunnableSince(Run run) {
+    long runnableSince = getRunnableSince(run.record);
+    int length = run.history.getLength();
+    if (run.record.getKeyScheme() != KeyScheme.KEY_SCHEME_UNSPECIFIED || length == 0) {
+      return runnableSince;
+    }
+    long recordedAt = run.history.readPage(length - 1, 1, false).getFirst().getRecordedAt();
+    return Math.min(runnableSince, PartitionClock.toIndexTime(run.record, recordedAt));
   }
 
   /** Returns the time of the last entry or the start, or dispatch_at if the record lacks it. */

@@ -79,6 +79,30 @@ class FailedRunUpgradeTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, true", "1000, false", "1000, true"})
+  void resumptionAtVersion2KeepsTheEarlierBuildOfAnyHistory(int stepCount, boolean failsLater) {
+    run.resume();
+    for (int index = 0; index < stepCount; index++) {
+      run.commit(Commands.createCommit(Commands.createStep("quote", "1")));
+    }
+    run.failTask(true);
+    switchToVersion(2);
+    partition.now += 2 * Parking.MAX_RETRY_DELAY_MILLIS;
+    run.resume();
+    switchToVersion(4);
+    if (failsLater) {
+      run.failTask(true);
+    }
+
+    var build = BuildRecord.newBuilder().setProtocolVersion(4).build();
+    assertThat(
+            partition.<Boolean>callPinned(
+                "order",
+                handle -> partition.engine.getBuilds().findEarlierBuilds(build, handle) != null))
+        .isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resumptionAtVersion2LeavesTheFirstWorkerOfALaterGenerationUnknown(boolean isRestored) {
     run.resume();
