@@ -59,6 +59,7 @@ final class FormatSweepScenario {
   private static final String EVENT_NAME = "scan";
   private static final String SLEEPING_RUN_ID = "sleeping";
   private static final String DRAINING_RUN_ID = "draining";
+  private static final String CONTINUED_RUN_ID = "continued";
   private static final int STEP_COUNT = 100;
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(2);
 
@@ -99,6 +100,7 @@ final class FormatSweepScenario {
     scenario.createSleepingRun();
     scenario.createDrainingRun();
     scenario.createEqualDeadLetterAndEvent();
+    scenario.createContinuedRun();
     scenario.createListedRuns();
     var operator =
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
@@ -118,6 +120,7 @@ final class FormatSweepScenario {
     }
     scenario.checkLastRead(operator);
     scenario.checkResend(operator);
+    checkUnknownConflict(operator);
     scenario.checkUnreadEventPolicy(operator);
     QueryResult firstPage = scenario.listSourceRuns(QueryResult.getDefaultInstance());
     scenario.checkUpgradedTasks();
@@ -265,6 +268,32 @@ final class FormatSweepScenario {
         CommandBatch.newBuilder().setEarliest(sourceEngine.getLogTime() + 1).build());
     applyToSource(send.setRunId("target").build());
     simulation.scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  /** Of the first input, version 1 keeps nothing and version 2 only CRCs. */
+  private void createContinuedRun() {
+    applyToSource(createStartWithInput());
+    RunHandle run = sourceEngine.pinRun(CONTINUED_RUN_ID);
+    var commit =
+        CommitTask.newBuilder()
+            .setInstanceId(requireNonNull(sourceEngine.buildTask(run, 0, 0)).getInstanceId())
+            .setContinueAsNew(Payload.getDefaultInstance());
+    run.unpin();
+    applyToSource(Command.newBuilder().setRunId(CONTINUED_RUN_ID).setCommit(commit).build());
+  }
+
+  private static Command createStartWithInput() {
+    var start = StartRun.newBuilder().setWorkflow("without-worker");
+    start.getInputBuilder().setData(ByteString.copyFromUtf8("17"));
+    return Command.newBuilder().setRunId(CONTINUED_RUN_ID).setStart(start).build();
+  }
+
+  private static void checkUnknownConflict(Operator operator) {
+    CommandResult result = operator.executeCommands(Stream.of(createStartWithInput())).getFirst();
+    if (result.getConflict() || !result.getConflictUnknown()) {
+      throw new Violation("P2", "a start that cannot be compared was answered " + result);
+    }
+    operator.executeCommands(Stream.of(RestoreScenario.createTermination(CONTINUED_RUN_ID)));
   }
 
   private static Command.Builder createSendWithStart() {
