@@ -32,8 +32,14 @@ A partition knows only the builds that got its tasks, and an idle one remembers 
 those that became inactive last. That needed the time of the deactivation in the ledger, and keeping a last build that has lost no task.
 
 An independent tester, a model, found that this missed a build which was deployed while all runs waited: a partition logs a build only with its first task. The backup named
-the previous build, and a restore with that one executed the other branch in 30 of 30 runs. The capture now adds the builds of each node's attached workers. Logging a build when it
-attaches would also cover one that stops again before the backup without any task, but would put every workflow of a worker into every partition's checkpoints.
+the previous build, and a restore with that one executed the other branch in 30 of 30 runs. The capture now adds the builds of each node's attached workers. The tester then stopped that build's worker
+for the backup, and got the same result. So a partition also logs a build when it attaches, but only for workflows that it has executed: otherwise every workflow of a worker would
+be in every partition's checkpoints.
+
+The same tester found that a task lost in the *restored* cluster gave version 0 on the next build, against the backup and against `versions set`, in 30 of 30 runs. The rule for losses
+was applied to both clusters alike, and the new ledger did not know the changes that the backup had recorded for a build. It now takes them from the backup. If the lost build is still not known to have the
+change, the old branch may have begun here and the new one in the source. Letting the operator's choice win would break the promise of an ordinary canary in a cluster whose restored state nobody
+ended, so the run parks until that build returns or version 0 is chosen.
 
 A backup of a restored cluster has runs that depend on two sets of builds. Each keeps the earlier backup's only build, and is certain only if the two agree.
 Marking them all uncertain was simpler, but would park runs in the common case of one build and a restored state that nobody needed to end.

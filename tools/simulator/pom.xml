@@ -65,6 +65,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options} @{coverage.agent}</argLine>
+          <!-- Earlier tests initialize classes, which changes the coverage of the seeds. -->
+          <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>
     </plugins>

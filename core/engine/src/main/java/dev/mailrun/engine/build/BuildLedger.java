@@ -287,6 +287,10 @@ public class BuildLedger {
     return runnableSince <= unknownUntil && !isUnknownOnlyByRestore;
   }
 
+  public boolean hasWorkflow(String workflow) {
+    return streamRecords(workflow).findAny().isPresent();
+  }
+
   private Stream<BuildRecord> streamRecords(String workflow) {
     return recordsByWorkflow.getOrDefault(workflow, List.of()).stream();
   }

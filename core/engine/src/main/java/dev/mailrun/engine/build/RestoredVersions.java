@@ -42,6 +42,9 @@ public final class RestoredVersions {
   /** The builds that may have started a step and recorded nothing, in either cluster. */
   private final List<BuildRecord> lostBuilds;
 
+  /** Those of them that lost the task in this cluster, and so say nothing of the backup's. */
+  private final List<BuildRecord> laterLostBuilds;
+
   /** {@code record} must be of a restored run. */
   public RestoredVersions(
       RunRecord.Builder record,
@@ -53,8 +56,12 @@ public final class RestoredVersions {
     this.current = current;
     sourceBuilds = lastBuilds.listBuilds(record.getWorkflow());
     onlyBuild = findOnlyBuild(record, sourceBuilds);
-    lostBuilds =
-        new ArrayList<>(ledger.listLostBuilds(current, RunnableTime.getRunnableSince(record)));
+    lostBuilds = new ArrayList<>();
+    for (BuildRecord lost : ledger.listLostBuilds(current, RunnableTime.getRunnableSince(record))) {
+      lostBuilds.add(addSourceChanges(lost));
+    }
+    laterLostBuilds =
+        lostBuilds.stream().filter(lost -> !lost.equals(BuildRecord.getDefaultInstance())).toList();
     BackupBuilds backupBuilds = record.getBackupBuilds();
     if (backupBuilds.getBuildsList().contains(BuildRecord.getDefaultInstance())) {
       lostBuilds.add(BuildRecord.getDefaultInstance());
@@ -69,6 +76,17 @@ public final class RestoredVersions {
             && (!record.getRestored().hasEarlierBuildId()
                 || record.getRestored().getEarlierBuildId().equals(builds.getFirst().getBuildId()));
     return isOnly ? builds.getFirst() : null;
+  }
+
+  /** This cluster's ledger learns of a change only when the build records it here. */
+  private BuildRecord addSourceChanges(BuildRecord build) {
+    BuildRecord.Builder known = build.toBuilder();
+    sourceBuilds.stream()
+        .filter(source -> source.getBuildId().equals(build.getBuildId()))
+        .flatMap(source -> source.getVersionsMap().keySet().stream())
+        .filter(changeId -> !build.getChangeIdsList().contains(changeId))
+        .forEach(known::addChangeIds);
+    return known.build();
   }
 
   /** A last build may have got the run again, and its own loss does not change its versions. */
@@ -126,7 +144,11 @@ public final class RestoredVersions {
             : logged.toBuilder().clearChangeIds();
     if (!lostBuilds.isEmpty()) {
       var changeIds = lostBuilds.stream().map(lost -> List.copyOf(lost.getChangeIdsList()));
-      return adjusted.addAllChangeIds(BuildLedger.intersectChangeIds(changeIds)).build();
+      Map<String, Integer> choices = listChoices();
+      BuildLedger.intersectChangeIds(changeIds).stream()
+          .filter(changeId -> choices.getOrDefault(changeId, -1) != 0)
+          .forEach(adjusted::addChangeIds);
+      return adjusted.build();
     }
     // An SDK of 0.3.0 ignores the choices, but takes version 0 of a change that is not listed.
     boolean needsList = current.getProtocolVersion() < 4 && listChoices().containsValue(0);
@@ -154,13 +176,39 @@ public final class RestoredVersions {
   private boolean isPermitted(MarkerEntry marker) {
     int certainVersion =
         onlyBuild == null ? -1 : onlyBuild.getVersionsOrDefault(marker.getName(), -1);
+    if (findConflictingLoss(marker) != null) {
+      return policy.getChosenVersionsOrDefault(marker.getName(), -1) == 0;
+    }
     return permitsAnyVersion()
-        || (marker.getValue() == 0 && !lostBuilds.isEmpty())
+        || (marker.getValue() == 0 && lostBuilds.size() > laterLostBuilds.size())
         || marker.getValue() == policy.getChosenVersionsOrDefault(marker.getName(), certainVersion);
+  }
+
+  /**
+   * Returns a build whose loss in this cluster alone has caused version 0, or null. It may have
+   * begun the old branch here, while the backup's cluster may have taken the new one.
+   */
+  private @Nullable BuildRecord findConflictingLoss(MarkerEntry marker) {
+    List<BuildRecord> lacking =
+        lostBuilds.stream()
+            .filter(lost -> !lost.getChangeIdsList().contains(marker.getName()))
+            .toList();
+    return policy.getRestored()
+            && marker.getValue() == 0
+            && !lacking.isEmpty()
+            && laterLostBuilds.containsAll(lacking)
+        ? lacking.getFirst()
+        : null;
   }
 
   private String describeObjection(MarkerEntry marker) {
     String changeId = marker.getName();
+    BuildRecord lost = findConflictingLoss(marker);
+    if (lost != null) {
+      return ("The run is restored, and build \"%s\", which is not known to have change \"%s\", has lost its task since."
+              + " Start a worker of that build, or choose version 0 with 'mailrun versions set' if the old cluster's code lacked the change")
+          .formatted(lost.getBuildId(), changeId);
+    }
     if (policy.containsChosenVersions(changeId)) {
       return ("Version %d of change \"%s\" is chosen for restored runs, but build \"%s\" selected %d."
               + " Deploy code that has that version, with an SDK from 0.4.0 on, or choose another with 'mailrun versions set'")

@@ -118,6 +118,18 @@ final class BuildTracker {
     return build;
   }
 
+  /**
+   * Logs a build that follows another before it has a task, so that a backup names it even after
+   * its workers have stopped. A workflow that this partition has never executed stays out of the
+   * ledger.
+   */
+  void onBuildAttached(String workflow, WorkerHello worker) {
+    if (logsLastBuilds() && !engine.isRestoring() && engine.getBuilds().hasWorkflow(workflow)) {
+      var key = new Key(workflow, worker.getBuildId(), worker.getProtocolVersion());
+      builds.computeIfAbsent(key, Build::new).activate();
+    }
+  }
+
   private BuildRecord getRecord(Key key) {
     if (isLedgerStale) {
       ledger = engine.getBuilds().createCopy();
@@ -211,6 +223,14 @@ final class BuildTracker {
       if (isNewHolder || !record.getActive()) {
         BuildRecord.Builder changed = record.toBuilder().setActive(true).clearDeactivatedAt();
         propose(isNewHolder ? changed.addHolderIds(holderId) : changed);
+        activationCount = proposedUpdateCount;
+      }
+    }
+
+    private void activate() {
+      wasDetached = false;
+      if (!record.getActive()) {
+        propose(record.toBuilder().setActive(true).clearDeactivatedAt());
         activationCount = proposedUpdateCount;
       }
     }

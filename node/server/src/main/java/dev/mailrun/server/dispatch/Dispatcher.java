@@ -183,7 +183,7 @@ public final class Dispatcher {
       WorkerPool pool = requireNonNull(getOrCreatePool(workflow));
       if (listInstanceIds(pool.workflow, hello.getBuildId(), hello.getProtocolVersion())
           .isEmpty()) {
-        partitionsById.values().forEach(p -> p.retryParkedRuns(workflow, hello.getBuildId()));
+        partitionsById.values().forEach(p -> p.onBuildAttached(workflow, hello));
         needsUnstoredRuns = true;
       }
       pool.add(session);

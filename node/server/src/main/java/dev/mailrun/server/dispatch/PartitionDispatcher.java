@@ -3,6 +3,7 @@ package dev.mailrun.server.dispatch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.Leadership;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -70,7 +71,12 @@ final class PartitionDispatcher implements Leadership.Service {
     activeQueues.remove(queuesByWorkflow.remove(workflow));
   }
 
-  void retryParkedRuns(String workflow, String buildId) {
+  void onBuildAttached(String workflow, WorkerHello worker) {
+    builds.onBuildAttached(workflow, worker);
+    retryParkedRuns(workflow, worker.getBuildId());
+  }
+
+  private void retryParkedRuns(String workflow, String buildId) {
     WorkflowQueue queue = activateQueue(workflow);
     if (queue != null) {
       queue.retryParkedRuns(buildId);

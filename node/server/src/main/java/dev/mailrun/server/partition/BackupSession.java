@@ -61,8 +61,7 @@ public final class BackupSession {
   /**
    * Opens a session. The node's previous one must be closed.
    *
-   * @param attachedBuilds those of the node's workers. A partition logs a build only with its first
-   *     task
+   * @param attachedBuilds those of the node's workers. A partition may not have logged them yet
    */
   public BackupSession(String backupId, Partitions partitions, List<SourceBuild> attachedBuilds) {
     this.attachedBuilds = attachedBuilds;

@@ -91,6 +91,37 @@ class RestoredVersionChoiceTest {
     assertThat(passChange("other", 1)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, -1, 1", "1, 1, 1", "1, 0, 0", "0, -1, -1", "0, 1, -1", "0, 0, 0"})
+  void taskThatIsLostAfterTheRestoreGivesVersion0OnlyByChoice(
+      int recordedVersion, int chosenVersion, int expected) {
+    executeOtherRun("source", recordedVersion);
+    startRunAndRestore();
+    if (chosenVersion >= 0) {
+      harness.changePolicy(policy -> policy.putChosenVersions(CHANGE_ID, chosenVersion));
+    }
+    loseTask("source");
+
+    assertThat(passChange("other", 1)).isEqualTo(expected);
+    if (expected == PARKED) {
+      assertThat(passChange("source", 1)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void lastBuildIsNamedAlthoughItHasStoppedWithoutATask() {
+    executeOtherRun("first", 0);
+    awaitDeactivation();
+    var idle = new TestWorker(harness, "second", 1);
+    harness.advanceMillis(100);
+    harness.dispatcher.detach(idle.session);
+    awaitDeactivation();
+
+    assertThat(harness.listLastBuilds())
+        .extracting(SourceBuild::getBuildId)
+        .containsExactly("second");
+  }
+
   @Test
   void secondRestoreDoesNotForgetThatADepartedBuildLostATask() {
     harness.submit(createStart("run"));
