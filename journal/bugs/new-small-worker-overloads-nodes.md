@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b9fdc6, and repeated at 67377057.
 
-Status: fixed, after a trial of one second
+Status: partly fixed. The refusals end after a trial of one second, which takes about 2 s in the test
 
 ## Promise
 

@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -582,6 +583,23 @@ final class UnmappedGetterTest {
         .hasMessageContaining("field /euros");
   }
 
+  static Stream<Arguments> listReplayedValues() {
+    return Stream.of(
+        Arguments.of(Wallet.class, "{\"expiresAt\": 5, \"tier\": 2}", "/tier"),
+        Arguments.of(Shipment.class, "{\"id\": \"17\", \"pending\": [5]}", "/pending"),
+        Arguments.of(PickupSchedule.class, "{\"id\": \"17\", \"next\": [1, 2]}", "/next"),
+        Arguments.of(PickupSchedule.class, "{\"id\": \"17\", \"retries\": [1]}", "/retries"),
+        Arguments.of(Inspection.class, "{\"id\": \"17\", \"messages\": [\"a\"]}", "/messages"));
+  }
+
+  /** A replay ignores any value of such a getter, so only a new event shows whether it is lost. */
+  @ParameterizedTest
+  @MethodSource("listReplayedValues")
+  void valueThatAReplayIgnoresIsRefusedInANewEventOfAnEarlierRun(
+      Class<?> type, String json, String path) {
+    assertThatThrownBy(() -> decodeJson(json, type)).hasMessageContaining("field " + path);
+  }
+
   static Stream<Class<?>> listRefusedClasses() {
     return Stream.of(
         LazyOrder.class,
@@ -604,7 +622,10 @@ final class UnmappedGetterTest {
         AnnotatedClassTest.CreditLine.class,
         AnnotatedClassTest.Subscription.class,
         AnnotatedClassTest.ExpiringQuote.class,
-        MappedClassTest.Manifest.class);
+        AnnotatedClassTest.AnnotatedOffers.class,
+        AnnotatedClassTest.AliasedOrder.class,
+        MappedClassTest.Manifest.class,
+        MappedClassTest.CopyingManifest.class);
   }
 
   @ParameterizedTest

@@ -64,6 +64,9 @@ class SuspensionTest {
 
     cluster.assertAccurateFor(ofMinutes(10), TIGHT_MILLIS + 3);
     assertThat(getPossibleLagMillis(cluster.getNode(1))).isBetween(3_599_990L, 3_600_010L);
+    // The end of the quarantine must not make one wrong wall clock the time of the cluster.
+    cluster.advance(ofHours(1));
+    cluster.assertSafeFor(ofSeconds(10));
 
     cluster.getNode(2).start();
     cluster.advance(ofSeconds(2));

@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.time.ClockSimulation.Node;
+import dev.mailrun.protocol.MachineUptime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -170,6 +171,22 @@ class WorkerTimeTest {
 
       cluster.assertAccurateFor(ofSeconds(5), 50);
     }
+  }
+
+  /** During a possible lag, a new leader measures an outage only with such a machine. */
+  @Test
+  @ExpectedToFail("Each node samples only four peers")
+  void anyTwoOfManyNodesReportTheUptimeOfACommonMachine() {
+    var cluster = new ClockSimulation(25, 1).startAll();
+
+    assertThat(listMachineIds(cluster.getNode(0)))
+        .containsAnyElementsOf(listMachineIds(cluster.getNode(12)));
+  }
+
+  private static List<Integer> listMachineIds(Node node) {
+    return node.clock.listUptimes(node.getNanoTime(), node.getNanoTime()).stream()
+        .map(MachineUptime::getNodeId)
+        .toList();
   }
 
   @Test

@@ -43,7 +43,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
@@ -807,13 +806,17 @@ class DispatcherTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void parkedRunReachesWorkersAtDoublingIntervals(boolean reportsStart) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void parkedRunReachesWorkersAtDoublingIntervals(boolean reportsStart, boolean changesLeader) {
     parkRunForCrashes();
 
     for (long minSeconds = 10; minSeconds <= 1_280; minSeconds *= 2) {
       var worker = new TestWorker(harness, "build", 10);
-      assertThat(worker.takeTasksAfter(1_000 * minSeconds - 500)).isEmpty();
+      assertThat(worker.takeTasksAfter(1_000)).isEmpty();
+      if (changesLeader) {
+        harness.reelect();
+      }
+      assertThat(worker.takeTasksAfter(1_000 * minSeconds - 1_500)).isEmpty();
       List<Task> tasks = worker.takeTasksAfter(500 * minSeconds + 1_000);
       assertThat(tasks).singleElement().matches(Task::getExclusive);
       if (reportsStart) {
@@ -1120,7 +1123,15 @@ class DispatcherTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/new-small-worker-overloads-nodes.md")
   void backlogOfASmallWorkerIsNotDelayedAfterCommitsHaveBecomeSlow() {
+    completeRunWithAFastCommit();
+
+    verifySlowCommitsDelayNoBacklog(0);
+  }
+
+  @Test
+  void backlogOfASmallWorkerIsDelayedOnlyDuringATrialAfterCommitsHaveBecomeSlow() {
     completeRunWithAFastCommit();
 
     // The change looks like an overload until refusals have been tried for a second.

@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param maxTimeoutDelay how long after that, or after its deadline, a timeout may reach a handler
  * @param maxClockLag how long after a deadline an event may be sent and still win
  * @param hasWitness whether a worker ran throughout, so that no suspension excuses lateness
- * @param maxPostponement the sum of all suspensions of nodes, which a catch-up may add to a timeout
+ * @param maxPostponement how much a catch-up may add to a relative timeout
  */
 public record Timeliness(
     long healthyNanos,
@@ -36,7 +36,7 @@ public record Timeliness(
         healthyNanos, maxTimeoutDelay, maxClockLag, /* hasWitness= */ true, maxPostponement);
   }
 
-  public Timeliness withSuspensions(Duration total) {
-    return new Timeliness(healthyNanos, maxTimeoutDelay, maxClockLag, hasWitness, total);
+  public Timeliness withMaxPostponement(Duration limit) {
+    return new Timeliness(healthyNanos, maxTimeoutDelay, maxClockLag, hasWitness, limit);
   }
 }

@@ -147,7 +147,8 @@ final class WaitChecker {
       return;
     }
     long expiryMillis = entry.getDeadline() + entry.getPostponedMs();
-    long latestNanos = Math.max(toEpochNanos(expiryMillis), timeliness.healthyNanos());
+    long latestNanos =
+        Math.max(toEpochNanos(expiryMillis) - getUnexcusedNanos(record), timeliness.healthyNanos());
     long maxLagNanos = timeliness.maxClockLag().plus(getUnwitnessedLag()).toNanos();
     run.check(
         event.getAcceptedAt() < expiryMillis
@@ -157,6 +158,12 @@ final class WaitChecker {
         event.getSequence(),
         formatTime(mailbox.getInvokedNanos(event)),
         record);
+  }
+
+  /** Returns the part of a postponement that exceeds the allowed lag, and so counts as lateness. */
+  private long getUnexcusedNanos(OperationRecord record) {
+    return Math.max(
+        Duration.ofMillis(record.postponedMillis).minus(run.getMaxClockLag()).toNanos(), 0);
   }
 
   private Duration getUnwitnessedLag() {
@@ -197,12 +204,9 @@ final class WaitChecker {
           record,
           event.getSequence());
     }
-    // A postponement is lateness, unless cluster time was allowed to lag.
-    long unexcusedNanos =
-        Math.max(
-            Duration.ofMillis(record.postponedMillis).minus(run.getMaxClockLag()).toNanos(), 0);
     long delayNanos =
-        record.observedNanos - Math.max(dueNanos - unexcusedNanos, timeliness.healthyNanos());
+        record.observedNanos
+            - Math.max(dueNanos - getUnexcusedNanos(record), timeliness.healthyNanos());
     run.check(
         record.deadlineMillis == null
             || delayNanos <= timeliness.maxTimeoutDelay().plus(getUnwitnessedLag()).toNanos(),

@@ -24,9 +24,9 @@ final class SimulatedConnection implements Connection {
   private static final Latency RETRANSMISSION_DELAY = Latency.ofMillis(1, 200);
   private static final Latency REPEAT_DELAY = Latency.ofMillis(0, 1_500);
 
-  /** A handshake frame is never dropped or repeated, which a peer could not distinguish. */
   private static final Duration SYN_INTERVAL = Duration.ofSeconds(1);
 
+  /** A handshake frame is never dropped or repeated, which a peer could not distinguish. */
   private static final int HANDSHAKE_FRAME_COUNT = 1;
 
   private sealed interface Segment {}

@@ -29,6 +29,8 @@ import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows, for each promise, a history that breaks it and is rejected. */
 class HistoryCheckerTest {
@@ -127,6 +129,48 @@ class HistoryCheckerTest {
     replaceRun(WaitOptions.timeout(Duration.ofSeconds(2)));
     run.recordDeadline(0, deadline);
     assertViolation("P4", () -> run.recordDeadline(0, deadline + 1));
+  }
+
+  @Test
+  void rejectsPostponementAboveTheLimit() {
+    replaceRun(WaitOptions.timeout(Duration.ofSeconds(1)));
+    entry.setPostponedMs(100);
+    timeOutAfter(Duration.ofMillis(1_100));
+    timeliness = timeliness.withMaxPostponement(Duration.ofMillis(100));
+    checkHistory();
+
+    timeliness = timeliness.withMaxPostponement(Duration.ofMillis(99));
+    assertViolation("P7", this::checkHistory);
+  }
+
+  @Test
+  void rejectsPostponementOfAnAbsoluteDeadline() {
+    timeliness = timeliness.withMaxPostponement(Duration.ofSeconds(1));
+    entry.setPostponedMs(1);
+    timeOutAfter(Duration.ofMillis(1_001));
+    assertViolation("P7", this::checkHistory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postponementExcusesLatenessOnlyUpToTheAllowedLag(boolean receivesEvent) {
+    maxClockLag = Duration.ofSeconds(6);
+    timeliness = timeliness.withWitness().withMaxPostponement(maxClockLag);
+    replaceRun(WaitOptions.timeout(Duration.ofSeconds(1)));
+    entry.setPostponedMs(6_000);
+    if (receivesEvent) {
+      scheduler.runFor(Duration.ofMillis(6_500));
+      acceptEvent("r1", EVENT_STATE_READ);
+      mailbox.set(
+          0, mailbox.getFirst().toBuilder().setAcceptedAt(scheduler.getNowMillis()).build());
+      receiveEvent(1);
+    } else {
+      timeOutAfter(Duration.ofSeconds(7));
+    }
+    checkHistory();
+
+    maxClockLag = Duration.ZERO;
+    assertViolation("P7", this::checkHistory);
   }
 
   @Test
