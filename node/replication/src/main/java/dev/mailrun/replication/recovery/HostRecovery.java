@@ -13,7 +13,6 @@ import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.replication.proto.NodeRecord;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.replication.proto.Split;
-import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.DataDirectory.Origin;
 import dev.mailrun.storage.directory.LogEnd;
@@ -75,7 +74,9 @@ public final class HostRecovery {
     groups.values().forEach(this::reconcileStatelessGroup);
 
     var ledger = new IncarnationLedger(nodeRecord, replay.getEndPosition(), environment.random());
-    assignTrust(ledger, directory);
+    var evidence =
+        new StateFileEvidence(environment.stateFile(), directory.getOrigin(), nodeRecord, ledger);
+    assignTrust(ledger, directory, evidence);
     WriteAheadLog wal =
         replay.openLog(settings, environment.executors().walBackground(), environment.random());
     RecordBatch batch = new RecordBatch(wal.getEndPosition());
@@ -87,16 +88,19 @@ public final class HostRecovery {
     directory.recordLogEnd(new LogEnd(ledger.getLogId(), wal.getEndPosition()));
     // The marks of this process must differ from those that can confirm the disk.
     ledger.onSynced(wal.getEndPosition());
-    environment.stateFile().write(Records.encodeMark(ledger.getOwnMark()));
-    environment.stateFile().sync();
+    evidence.recordStart();
     directory.acceptOrigin();
     return new Result(wal, ledger, groups.values().stream().map(this::describeGroup).toList());
   }
 
-  private void assignTrust(IncarnationLedger ledger, DataDirectory directory) {
-    SyncMark laterMark = findLaterMark(ledger);
-    if (laterMark != null) {
-      findings.add("the state file has recorded a later log, so the disk was rolled back");
+  private void assignTrust(
+      IncarnationLedger ledger, DataDirectory directory, StateFileEvidence evidence) {
+    boolean hasCounted = groups.values().stream().anyMatch(group -> !group.isSuspect());
+    StateFile.Contents laterFile = evidence.findContradiction(hasCounted).orElse(null);
+    if (laterFile != null) {
+      findings.add(
+          "the state file has recorded a later log, so the disk was rolled back; see "
+              + laterFile.path());
       ledger.verification.setRolledBack(true);
     }
     findings.forEach(finding -> LOG.warn("Node {} may have lost data: {}", nodeId, finding));
@@ -107,7 +111,7 @@ public final class HostRecovery {
     }
     LogEnd witnessed = findWitnessedEnd();
     if (!findings.isEmpty()) {
-      ledger.recordLoss(laterMark == null ? 0 : laterMark.getGeneration());
+      ledger.recordLoss(laterFile == null ? 0 : laterFile.mark().generation());
       groups.values().forEach(group -> group.setTrust(Trust.LOST));
     } else if (witnessed != null) {
       ledger.setLogId(witnessed.logId());
@@ -129,6 +133,7 @@ public final class HostRecovery {
       }
       if (directory.getOrigin() == Origin.REMOUNTED && witnessed == null) {
         beginVerification(ledger);
+        evidence.offerConfirmations();
       }
     }
   }
@@ -137,25 +142,6 @@ public final class HostRecovery {
     LOG.info("The disk of node {} was mounted again, so it may be a restored volume", nodeId);
     ledger.recordRemount();
     groups.values().forEach(group -> group.lowerTrust(Trust.UNVERIFIED));
-    StateFile.Contents contents = environment.stateFile().getInitialContents();
-    if (contents != null && contents.isOnOtherDevice()) {
-      ledger.offerConfirmation(Records.decodeMark(contents.mark()), "the state file");
-    }
-  }
-
-  /** Returns the mark in the state file if it shows a rollback, or else null. */
-  private @Nullable SyncMark findLaterMark(IncarnationLedger ledger) {
-    StateFile.Contents contents = environment.stateFile().getInitialContents();
-    Origin origin = environment.directory().getOrigin();
-    if (contents == null || origin == Origin.FORK) {
-      return null;
-    }
-    // A copy at another path may have run beside this directory, and an emptied one is lost anyway.
-    // Only a new mount can hide an old volume in either place.
-    boolean applies =
-        origin == Origin.REMOUNTED || (contents.isOfSameDirectory() && nodeRecord != null);
-    SyncMark mark = Records.decodeMark(contents.mark());
-    return applies && !ledger.accountsFor(mark) ? mark : null;
   }
 
   /** Returns null unless a witness directory has recorded every sync of this log. */

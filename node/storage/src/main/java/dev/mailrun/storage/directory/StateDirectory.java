@@ -49,16 +49,17 @@ public record StateDirectory(
     }
   }
 
-  /** Locks and reads the file of a node. */
+  /** Locks the file of a node at this data directory path, and reads its files for all paths. */
   public StateFile openFile(String clusterId, int nodeId) {
     if (disk == null) {
       return StateFile.createAbsent();
     }
-    String name = clusterId + "-" + nodeId + SUFFIX;
+    String nodePrefix = clusterId + "-" + nodeId + ".";
     long directoryId =
         UUID.nameUUIDFromBytes(dataDirectoryName.getBytes(UTF_8)).getLeastSignificantBits();
+    String name = nodePrefix + Long.toHexString(directoryId) + SUFFIX;
     deleteOldestFiles(disk, name);
-    return StateFile.open(disk, name, directoryId, isOnOtherDevice);
+    return StateFile.open(disk, name, nodePrefix, isOnOtherDevice);
   }
 
   private static void deleteOldestFiles(Disk disk, String ownName) {

@@ -1,24 +1,30 @@
 package dev.mailrun.storage.directory;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.storage.disk.Checksums;
 import dev.mailrun.storage.disk.Disk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How far a node has synced its write-ahead log, outside its data directory. It is one sector,
- * which is overwritten before each acknowledgement and synced in the background. It can lag behind
- * the log after a power loss, but is never ahead of it.
+ * How far a node has synced its write-ahead log, outside its data directory. The first sector holds
+ * the mark, which is overwritten before each acknowledgement and synced in the background. It can
+ * lag behind the log after a power loss, but is never ahead of it. The lineage follows, which a
+ * process writes once.
  *
  * <p>No method fails. After an I/O error the file is deleted if possible, so that its last value
  * does not confirm a snapshot of that moment. Methods block, and a sync may overlap a write.
  */
 public final class StateFile {
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
-  private static final int BODY_BYTES = 4 * Long.BYTES;
+  private static final int MARK_BYTES = 3 * Long.BYTES;
+  private static final int LINEAGE_OFFSET = 512;
+  private static final int MAX_LINEAGE_BYTES = 64 << 10;
 
   /** A position in the log of one process of the node. */
   public record Mark(long incarnationId, long generation, long position) {}
@@ -26,26 +32,32 @@ public final class StateFile {
   /**
    * What an earlier process has left.
    *
+   * @param lineage empty if it is missing or damaged
    * @param isOfSameDirectory whether that process had this one's data directory path
    * @param isOnOtherDevice as in {@link StateDirectory}
    */
-  public record Contents(Mark mark, boolean isOfSameDirectory, boolean isOnOtherDevice) {}
+  public record Contents(
+      String path,
+      Mark mark,
+      ByteString lineage,
+      boolean isOfSameDirectory,
+      boolean isOnOtherDevice) {}
 
-  private record Location(Disk disk, String name, Disk.OpenFile file, long directoryId) {}
+  private record Location(Disk disk, String name, Disk.OpenFile file) {}
 
-  private final @Nullable Contents contents;
+  private final List<Contents> contents = new ArrayList<>();
   private volatile @Nullable Location location;
 
-  private StateFile(@Nullable Location location, @Nullable Contents contents) {
+  private StateFile(@Nullable Location location) {
     this.location = location;
-    this.contents = contents;
   }
 
   static StateFile createAbsent() {
-    return new StateFile(null, null);
+    return new StateFile(null);
   }
 
-  static StateFile open(Disk disk, String name, long directoryId, boolean isOnOtherDevice) {
+  /** Also reads the node's files for other paths, whose names start with {@code nodePrefix}. */
+  static StateFile open(Disk disk, String name, String nodePrefix, boolean isOnOtherDevice) {
     try {
       Disk.OpenFile file = disk.open(name);
       if (!file.tryLock()) {
@@ -54,37 +66,74 @@ public final class StateFile {
         return createAbsent();
       }
       disk.syncDirectory("");
-      ByteBuffer body = Checksums.readVerified(file, Checksums.BYTES + BODY_BYTES);
-      return new StateFile(
-          new Location(disk, name, file, directoryId),
-          body == null
-              ? null
-              : new Contents(
-                  new Mark(body.getLong(), body.getLong(), body.getLong()),
-                  body.getLong() == directoryId,
-                  isOnOtherDevice));
+      var stateFile = new StateFile(new Location(disk, name, file));
+      stateFile.readContents(file, disk + "/" + name, true, isOnOtherDevice);
+      for (String otherName : disk.list("")) {
+        if (otherName.startsWith(nodePrefix) && !otherName.equals(name)) {
+          try (Disk.OpenFile otherFile = disk.open(otherName)) {
+            stateFile.readContents(otherFile, disk + "/" + otherName, false, isOnOtherDevice);
+          } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read the state file {}/{}: {}", disk, otherName, e.getMessage());
+          }
+        }
+      }
+      return stateFile;
     } catch (UncheckedIOException e) {
       logFailure(e);
       return createAbsent();
     }
   }
 
-  /** Returns what the file held when it was opened, or null if it was missing or damaged. */
-  public @Nullable Contents getInitialContents() {
-    return contents;
+  private void readContents(
+      Disk.OpenFile file, String path, boolean isOfSameDirectory, boolean isOnOtherDevice) {
+    ByteBuffer body = Checksums.readVerified(file, Checksums.BYTES + MARK_BYTES);
+    if (body != null) {
+      var mark = new Mark(body.getLong(), body.getLong(), body.getLong());
+      contents.add(new Contents(path, mark, readLineage(file), isOfSameDirectory, isOnOtherDevice));
+    }
+  }
+
+  private static ByteString readLineage(Disk.OpenFile file) {
+    ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
+    int lineageBytes = file.read(LINEAGE_OFFSET, header) ? header.getInt(0) : 0;
+    ByteBuffer frame =
+        ByteBuffer.allocate(Checksums.BYTES + Math.clamp(lineageBytes, 0, MAX_LINEAGE_BYTES));
+    ByteBuffer lineage =
+        file.read(LINEAGE_OFFSET + Integer.BYTES, frame)
+            ? Checksums.verifyFrame(frame.flip())
+            : null;
+    return lineage == null ? ByteString.EMPTY : ByteString.copyFrom(lineage);
+  }
+
+  /** Returns what the node's files held when this one was opened, without the damaged ones. */
+  public List<Contents> listInitialContents() {
+    return List.copyOf(contents);
+  }
+
+  public void writeLineage(ByteString lineage) {
+    ByteBuffer frame = Checksums.addChecksum(lineage.asReadOnlyByteBuffer());
+    writeAt(
+        LINEAGE_OFFSET,
+        ByteBuffer.allocate(Integer.BYTES + frame.remaining())
+            .putInt(lineage.size())
+            .put(frame)
+            .flip());
   }
 
   /** Call it after each sync of the log, before anything relies on the sync. */
   public void write(Mark mark) {
+    ByteBuffer body =
+        ByteBuffer.allocate(MARK_BYTES)
+            .putLong(mark.incarnationId())
+            .putLong(mark.generation())
+            .putLong(mark.position());
+    writeAt(0, Checksums.addChecksum(body.flip()));
+  }
+
+  private void writeAt(long offset, ByteBuffer bytes) {
     Location target = location;
     if (target != null) {
-      ByteBuffer body =
-          ByteBuffer.allocate(BODY_BYTES)
-              .putLong(mark.incarnationId())
-              .putLong(mark.generation())
-              .putLong(mark.position())
-              .putLong(target.directoryId());
-      runOrAbandon(target, () -> target.file().write(0, Checksums.addChecksum(body.flip())));
+      runOrAbandon(target, () -> target.file().write(offset, bytes));
     }
   }
 

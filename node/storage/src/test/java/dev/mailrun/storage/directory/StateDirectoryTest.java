@@ -1,7 +1,9 @@
 package dev.mailrun.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StateDirectoryTest {
   private static final StateFile.Mark MARK = new StateFile.Mark(1, 2, 3);
+  private static final StateFile.Mark OTHER_MARK = new StateFile.Mark(4, 5, 6);
 
   private final MemoryDisk disk = new MemoryDisk();
   private final StateDirectory directory = new StateDirectory(disk, true, "data");
@@ -20,29 +23,66 @@ class StateDirectoryTest {
     directory.openFile("a", 1).write(MARK);
     disk.killProcess();
 
-    assertThat(directory.openFile("a", 2).getInitialContents()).isNull();
-    assertThat(directory.openFile("b", 1).getInitialContents()).isNull();
-    assertThat(new StateDirectory(disk, false, "copy").openFile("a", 1).getInitialContents())
-        .isEqualTo(new StateFile.Contents(MARK, false, false));
+    assertThat(directory.openFile("a", 11).listInitialContents()).isEmpty();
+    assertThat(directory.openFile("b", 1).listInitialContents()).isEmpty();
+    assertThat(new StateDirectory(disk, false, "copy").openFile("a", 1).listInitialContents())
+        .extracting(
+            StateFile.Contents::mark,
+            StateFile.Contents::isOfSameDirectory,
+            StateFile.Contents::isOnOtherDevice)
+        .containsExactly(tuple(MARK, false, false));
   }
 
   @Test
   void copyOfARunningNodeDoesNotOverwriteItsFile() {
     directory.openFile("a", 1).write(MARK);
-    directory.openFile("a", 1).write(new StateFile.Mark(4, 5, 6));
+    directory.openFile("a", 1).write(OTHER_MARK);
     disk.killProcess();
 
-    assertThat(directory.openFile("a", 1).getInitialContents())
-        .isEqualTo(new StateFile.Contents(MARK, true, true));
+    assertThat(directory.openFile("a", 1).listInitialContents())
+        .extracting(
+            StateFile.Contents::mark,
+            StateFile.Contents::isOfSameDirectory,
+            StateFile.Contents::isOnOtherDevice)
+        .containsExactly(tuple(MARK, true, true));
+  }
+
+  @Test
+  void eachDataDirectoryPathHasItsOwnFile() {
+    directory.openFile("a", 1).write(MARK);
+    disk.killProcess();
+    new StateDirectory(disk, true, "copy").openFile("a", 1).write(OTHER_MARK);
+    disk.killProcess();
+
+    assertThat(directory.openFile("a", 1).listInitialContents())
+        .extracting(StateFile.Contents::mark, StateFile.Contents::isOfSameDirectory)
+        .containsExactly(tuple(MARK, true), tuple(OTHER_MARK, false));
   }
 
   @Test
   void damagedFileIsNoEvidence() {
     directory.openFile("a", 1).write(MARK);
     disk.killProcess();
-    disk.flipBit("a-1.mark", 20, 0);
+    disk.flipBit(disk.list("").getFirst(), 20, 0);
 
-    assertThat(directory.openFile("a", 1).getInitialContents()).isNull();
+    assertThat(directory.openFile("a", 1).listInitialContents()).isEmpty();
+  }
+
+  @Test
+  void damagedLineageLeavesTheMark() {
+    StateFile file = directory.openFile("a", 1);
+    file.write(MARK);
+    file.writeLineage(ByteString.copyFromUtf8("a longer lineage"));
+    file.writeLineage(ByteString.copyFromUtf8("lineage"));
+    disk.killProcess();
+    assertThat(directory.openFile("a", 1).listInitialContents().getFirst().lineage().toStringUtf8())
+        .isEqualTo("lineage");
+    disk.killProcess();
+    disk.flipBit(disk.list("").getFirst(), 522, 0);
+
+    assertThat(directory.openFile("a", 1).listInitialContents())
+        .extracting(StateFile.Contents::mark, StateFile.Contents::lineage)
+        .containsExactly(tuple(MARK, ByteString.EMPTY));
   }
 
   @Test
@@ -67,8 +107,9 @@ class StateDirectoryTest {
 
     assertThat(disk.list(""))
         .hasSize(StateDirectory.MAX_FILE_COUNT + 1)
-        .contains("old-1.mark", "old-3.mark", "new-1.mark", "new-2.mark")
-        .doesNotContain("old-2.mark");
+        .map(name -> name.substring(0, name.indexOf('.')))
+        .contains("old-1", "old-3", "new-1", "new-2")
+        .doesNotContain("old-2");
   }
 
   @Test
