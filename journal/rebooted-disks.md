@@ -49,7 +49,7 @@ And contradictions that would have been wrong:
 
 | Counterexample | Rule |
 |---|---|
-| A copy ran on the same machine and overwrote the state file | The file records its data directory's path. Another path counts only against a remounted disk |
+| A copy ran on the same machine and overwrote the state file | Each path has its own file, which records where its history branched ([below](#what-an-independent-test-found)) |
 | A fork is repeated under one name, so it has the same cluster ID | A fork ignores the state file, and signatures include the fork token |
 | A client visited a clone | Once the replicas count, its mark only raises an alert. The node's own mark then replaces it, so it cannot strike at the next reboot |
 
@@ -140,10 +140,57 @@ Each was a one-line change, run against the 65 cases of `DiskVerificationTest` a
 
 Without the check of signatures, the TCP timeout or the shorter backoff, one case each of `DiskMarkTest` or `NettyNetworkTest` failed.
 
+## What an independent test found
+
+A model that had not written the code tested the documented promises on real processes, and a simulator seed added one more find.
+
+### Evidence that survived, but never arrived
+
+| Find | Why it was missed | Change |
+|---|---|---|
+| All volumes were restored while a gateway or an idle client kept running. 20 acknowledged sends were gone, since the holder dialed only at its next request | Every scenario had workers or busy clients. Idle ones were considered only as a source of wrong confirmations | `NodeWatcher` redials without a request |
+| `race` seed 470: a volume went back 0.7 s, the power loss erased the state file's later marks, and the peer that knew was cut off from the node. It passed its mark to a client, which was already connected to the restored node and so never showed it | Marks were returned only in the first exchange. The tests had holders that knew the mark before they connected | The client forwards a mark of another incarnation at once |
+
+Redialing after a closed connection would have passed the tester's script, which kills processes. A restored machine loses power and closes nothing,
+so idle connections are pinged too. And the only node that a client has used may stay down, so it then dials that node's fellow replicas.
+Pings are limited to 16 a second for each client, since every node is also a client of every other one. A busy connection is never pinged.
+
+Seed 470 passed after the second change for the wrong reason: the timing had shifted, and the state file's sector survived. With the loss of that sector
+forced, it failed without forwarding and passed with it. No fault was excluded from the simulator. A seed can still meet the documented assumption,
+if a snapshot is under a second old and no client has received a later mark.
+
+### State files from another branch
+
+The file assumed that a node has one history. It has two once a copy runs, and intact directories were then declared lost:
+
+- after an upgrade, a rollback from copies to 0.3.0, and a second upgrade, because 0.3.0 does not update the file;
+- when a copy had run at another path, and the original rebooted. The test of that case only restarted the original, and no test ran two releases in turn.
+
+| Option | Why not |
+|---|---|
+| Ignore the file if an earlier release wrote the disk last | Hides the restore of a copy from before the upgrade, and still fails after a reboot if remounts are exempt |
+| Use another path's file only if this path has none | Hides an old snapshot at the path from which the volume moved. A rehearsal of an upgrade from 0.3.0 still fails, as the original has no file |
+| Let `confirm-disk` override the state file | The operator cannot tell a false alarm from a rollback either |
+| Compare the times of the file and the directory | A clock that is set back would hide a rollback |
+
+Now each path has a file, with a lineage that each process writes once: its earlier incarnations, and the first one of its copy if it is a copy.
+A file is ignored only with proof of a branch. Either the disk lacks the copy's first incarnation, or its last incarnation has counted, is no ancestor of
+the file's writer, and could not have updated the file. A missing lineage proves nothing. Of the 20 cases of `StateFileEvidenceTest`, the 8 false alarms failed
+before the change, and the 11 real rollbacks are detected before and after it.
+
+One detection is gone: a node is moved by a file copy, and the old directory is started again after a reboot. That history equals the rehearsal, and without the
+reboot it never was detected. Peers and clients still contradict it. Two false alarms remain, as they equal a rollback: an unforked block-level clone
+that ran while the original was stopped, and a second upgrade after a data loss or over 64 starts have erased the lineage.
+
+### A wider assumption than was stated
+
+Two machines that are restored with their state directories confirm themselves, and serve while the third is down. That equals a power loss from which two
+return. The docs had named only one restored volume beside a lagging replica.
+
 ## What it gives up
 
-0.3.0 waited, and this default loses data, if a volume is restored while a holder that was cut off or rolled back at the snapshot
-confirms it, the other replica that has the data is down, and no holder of a later mark connects. That history equals a reboot
+0.3.0 waited, and this default loses data, if restored and lagging replicas are a majority, holders that were cut off or rolled back at the snapshot
+confirm the restored ones, the replicas that have the data are down, and no holder of a later mark connects. That history equals a reboot
 beside a dead node. `DiskVerificationTest.peerThatIsCutOffAtTheSnapshot…` shows it, and `disk-verification-timeout = never` keeps the old rule.
 
 A power loss of all nodes now takes at least 2 s, also when every node returns. An idle node makes one more WAL write, 2.5 s after its last.

@@ -16,10 +16,12 @@ import dev.mailrun.protocol.HeldDiskMarks;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.NodeCopies;
+import dev.mailrun.simulator.cluster.NodeStorage;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
+import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
 import java.time.Duration;
@@ -95,6 +97,34 @@ class DiskMarkTest {
   }
 
   @Test
+  void connectedClientForwardsTheMarkOfAPeerThatCannotReachTheRestoredNode() {
+    SimulatedNode peer = nodes.get(1);
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
+    NodeStorage volume = node.getStorage().copyBlocks();
+    MemoryDisk stateDisk = node.copyStateDisk();
+    node.kill();
+    node.start();
+    runSeconds(2);
+    nodes.getLast().kill();
+    List<Machine> otherMachines = new ArrayList<>(simulation.cluster.getNetwork().getMachines());
+    otherMachines.removeAll(List.of(clientMachine, node.getMachine()));
+    simulation.cluster.getNetwork().partition(List.of(node.getMachine()), otherMachines);
+    node.replaceStorage(volume);
+    node.replaceStateDisk(stateDisk);
+    node.start();
+    simulation.scheduler.runFor(Duration.ofMillis(500));
+    openConnection(node, _ -> {});
+    simulation.scheduler.runFor(Duration.ofMillis(400));
+    assertThat(receivedMarks).isNotEmpty();
+    assertThat(node.getMember().getDiskState()).isEqualTo(DiskState.DISK_STATE_VERIFYING);
+
+    openConnection(peer, _ -> {});
+    runSeconds(2);
+
+    assertThat(node.getMember().getDiskState()).isEqualTo(DiskState.DISK_STATE_LOST);
+  }
+
+  @Test
   void statusAndReadinessNameTheNodeThatWaitsUntilItIsConfirmed() {
     simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
     nodes.forEach(SimulatedNode::kill);
@@ -157,8 +187,13 @@ class DiskMarkTest {
         .toList();
   }
 
-  /** Stays connected for a second. {@code editHello} runs before the first frame is sent. */
   private void visitNode(Consumer<NodeConnection> editHello) {
+    openConnection(node, editHello);
+    runSeconds(1);
+  }
+
+  /** Stays connected for 0.9 s. {@code editHello} runs before the first frame is sent. */
+  private void openConnection(SimulatedNode target, Consumer<NodeConnection> editHello) {
     var listener =
         new NodeConnection.Listener() {
           @Override
@@ -173,11 +208,10 @@ class DiskMarkTest {
         () -> {
           var connection =
               new NodeConnection(
-                  node + ":7421", context, ClientHello.getDefaultInstance(), listener);
+                  target + ":7421", context, ClientHello.getDefaultInstance(), listener);
           editHello.accept(connection);
           client.schedule(Duration.ofMillis(900).toNanos(), connection::close);
         });
-    runSeconds(1);
   }
 
   private void runSeconds(int seconds) {

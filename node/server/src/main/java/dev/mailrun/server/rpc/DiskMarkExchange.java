@@ -159,9 +159,12 @@ public final class DiskMarkExchange {
 
     /** Must precede the frame's requests. */
     void readFrame(ClientFrame frame) {
-      if (frame.hasHeldDiskMarks() && !subscribed) {
+      if (!frame.hasHeldDiskMarks()) {
+        return;
+      }
+      verifyMarks(frame.getHeldDiskMarks());
+      if (!subscribed) {
         subscribed = true;
-        verifyMarks(frame.getHeldDiskMarks());
         if (marks.isEmpty()) {
           renewMarks();
         }

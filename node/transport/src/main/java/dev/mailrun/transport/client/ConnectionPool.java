@@ -62,6 +62,12 @@ final class ConnectionPool {
     return denial;
   }
 
+  /** Returns whether the last connection to {@code address} ended with a refused access token. */
+  boolean hasDeniedAccess(String address) {
+    Endpoint endpoint = endpoints.get(address);
+    return endpoint != null && endpoint.failed && endpoint.denial != null;
+  }
+
   void closeConnections() {
     for (Endpoint endpoint : List.copyOf(endpoints.values())) {
       if (endpoint.connection != null) {

@@ -131,6 +131,16 @@ public final class NodeConnection {
     return ready && closeReason == null;
   }
 
+  /** Returns the ID that the node has given for its disk marks, or 0. */
+  int getMarkedNodeId() {
+    return markedNodeId;
+  }
+
+  /** Returns whether no frame has arrived for {@code idleNanos}, and no ping is unanswered. */
+  boolean isIdleFor(long idleNanos) {
+    return !pingOutstanding && context.loop().getNanoTime() - lastFrameNanos >= idleNanos;
+  }
+
   /** Returns whether the connection was closed because the node was silent. */
   public boolean hasTimedOut() {
     return timedOut;
@@ -315,10 +325,13 @@ public final class NodeConnection {
     DiskMarkTracker tracker = context.markTracker();
     if (frame.getMarkedNodeId() != 0) {
       markedNodeId = frame.getMarkedNodeId();
+      tracker.addConnection(markedNodeId, this);
       editNextFrame().setHeldDiskMarks(tracker.describeMarks(markedNodeId, lastFrameNanos));
     }
     if (frame.getDiskMarksCount() > 0) {
-      tracker.recordMarks(markedNodeId, address, frame.getDiskMarksList(), lastFrameNanos);
+      tracker
+          .recordMarks(markedNodeId, address, frame.getDiskMarksList(), lastFrameNanos)
+          .forEach(tracker::forwardMark);
     }
   }
 
@@ -333,6 +346,7 @@ public final class NodeConnection {
       return;
     }
     closeReason = reason;
+    context.markTracker().removeConnection(markedNodeId, this);
     context.markTracker().recordLastFrame(markedNodeId, lastFrameNanos);
     if (!ready) {
       connection.avoidAddress();

@@ -34,6 +34,7 @@ final class Router implements NodeConnection.Listener {
   private final ClusterClient.Settings settings;
   private final ClusterClient client;
   private final ConnectionPool pool;
+  private final NodeWatcher watcher;
   private final Set<Operation> operationsWithoutMap = new LinkedHashSet<>();
   private final ClusterReplacementDetector replacementDetector;
   private final List<Consumer<RoutingTable>> mapListeners = new ArrayList<>();
@@ -62,6 +63,7 @@ final class Router implements NodeConnection.Listener {
     this.client = client;
     this.failoverEndNanos = loop.getNanoTime();
     this.pool = new ConnectionPool(context, this::createHello, this);
+    this.watcher = new NodeWatcher(loop, pool, this);
     this.refreshCount = random.nextInt(Short.MAX_VALUE);
   }
 
@@ -269,8 +271,11 @@ final class Router implements NodeConnection.Listener {
     return map.getNodes(random.nextInt(map.getNodesCount())).getClientAddress();
   }
 
-  private void requestMap(NodeConnection connection) {
-    connection.editNextFrame().setKnownMapVersion(getMapVersion());
+  /** Pings the node, and asks it for a newer map unless the client's owner supplies the maps. */
+  void requestMap(NodeConnection connection) {
+    if (!settings.seedAddresses().isEmpty()) {
+      connection.editNextFrame().setKnownMapVersion(getMapVersion());
+    }
     connection.ping();
   }
 
@@ -324,6 +329,7 @@ final class Router implements NodeConnection.Listener {
 
   void close() {
     closed = true;
+    watcher.close();
     pool.closeConnections();
   }
 
@@ -359,6 +365,9 @@ final class Router implements NodeConnection.Listener {
     if (connection.isReady()) {
       lastRejection = null;
       replacementDetector.recordSameCluster(connection.getAddress());
+    }
+    if (frame.getDiskMarksCount() > 0) {
+      watcher.watchNode(connection.getMarkedNodeId());
     }
     if (frame.getOtherCluster()
         && replacementDetector.recordOtherCluster(connection.getAddress())) {
