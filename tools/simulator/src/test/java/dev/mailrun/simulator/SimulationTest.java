@@ -23,8 +23,9 @@ class SimulationTest {
     checkReconfigurationStages();
     // Only one of these in six has a run that kills its workers.
     runSeeds(_ -> Scenario.STEPS, 24);
-    // Only one of these in five reads the payload of a sealed event.
-    runSeeds(_ -> Scenario.DEAD_LETTERS, 24);
+    // Only one of these in five reads the payload of a sealed event, and one in 30 a second
+    // page of closeMailbox.
+    runSeeds(_ -> Scenario.DEAD_LETTERS, 96);
     // Only some of these have copies that lose a delivery.
     runSeeds(_ -> Scenario.FORK_ACROSS_DELIVERIES, 12);
     runSeeds(_ -> Scenario.FORK_ACROSS_TRANSFER, 24);
