@@ -147,7 +147,7 @@ final class Benchmark {
     }
     preload.ifPresent(PreloadVerifier::checkClosedRuns);
     skipUnsampledShipments();
-    List<JourneyTotals> lastJourneys = journeys.finishRuns(context.timeout);
+    List<JourneyTotals> lastJourneys = journeys.finishRuns(options.checkInterval, context.timeout);
     if (stateFile != null) {
       saveState(stateFile, lastJourneys);
     }
@@ -225,7 +225,7 @@ final class Benchmark {
       journeys.adoptPreloadedRuns(options.kind);
     }
     context.summary.addCount("setup.liveRuns", liveRunCount);
-    AgedFigures.addPreload(context.summary, manifest, options.computeClosingRate());
+    AgedFigures.addPreload(context.summary, manifest, options.rate, options.computeClosingRate());
     return 1_000 / Math.max(options.rate, 1_000);
   }
 

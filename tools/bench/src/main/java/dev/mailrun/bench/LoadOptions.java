@@ -189,7 +189,7 @@ final class LoadOptions {
   @Option(
       names = "--check-every",
       paramLabel = "N",
-      description = "Of the shipments that are left at the end, read only each Nth (default: 1).")
+      description = "Of the runs that are left at the end, read only each Nth (default: 1).")
   int checkInterval = 1;
 
   @Option(

@@ -125,19 +125,22 @@ public final class JourneyPopulation implements Population {
     finishListener = listener;
   }
 
-  /** Sends every live run its last event, and returns what their handlers must report. */
-  public List<JourneyTotals> finishRuns(Duration timeout) {
+  /**
+   * Sends one live run in {@code interval} its last event, and returns what their handlers must
+   * report.
+   */
+  public List<JourneyTotals> finishRuns(int interval, Duration timeout) {
     List<JourneyTotals> totals = new ArrayList<>();
     finishListener = totals::add;
     replacesRuns = false;
     var random = new SplittableRandom(~workload.seed() - 1);
     for (LiveRun run : liveRuns) {
-      if (run.started && run.openEventCount == 0 && !run.finished) {
+      if (!run.started || run.openEventCount > 0 || run.finished) {
+        findings.addIncompleteCheck(run.runId, "a request never got a definite answer");
+      } else if (run.liveIndex % interval == 0) {
         dispatcher.sendUntilAdmitted(
             run.createEvent(random, PhaseClock.UNTIMED, true), (_, _) -> {});
         dispatcher.requireOpenCount(PREPARATION_WINDOW, timeout);
-      } else {
-        findings.addIncompleteCheck(run.runId, "a request never got a definite answer");
       }
     }
     if (!liveRuns.isEmpty()) {

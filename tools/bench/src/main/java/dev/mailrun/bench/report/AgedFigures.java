@@ -18,13 +18,14 @@ public final class AgedFigures {
 
   private AgedFigures() {}
 
-  /** Adds what the report needs of {@code manifest}, for a load that closes runs at a rate. */
+  /** Adds what the report needs of {@code manifest}, and of the planned load. */
   public static void addPreload(
-      Summary summary, PreloadManifest manifest, double closingsPerSecond) {
+      Summary summary, PreloadManifest manifest, double sendsPerSecond, double closingsPerSecond) {
     PreloadManifest.RunSizes sizes = manifest.sizes();
     summary.addCount("aged.liveRunBytes", sizes.live());
     summary.addCount("aged.templates", manifest.workload().templateCount());
     summary.addCount("aged.closedRuns", manifest.closedRuns().countRuns());
+    summary.addCount("aged.sendsPerHour", Math.round(3_600 * sendsPerSecond));
     summary.addCount("aged.closingsPerHour", Math.round(3_600 * closingsPerSecond));
     summary.addCount("aged.withHistoryBytes", sizes.closedWithHistory());
     summary.addCount("aged.withoutHistoryBytes", sizes.closedWithoutHistory());
@@ -64,7 +65,7 @@ public final class AgedFigures {
         .put("memoryLimitMiB", memoryBytes >> 20)
         .put("closingsPerSecond", Report.round(closingsPerSecond))
         .put("removalsPerSecond", Report.round(purgesPerSecond / PURGES_PER_RUN));
-    addRunSizes(summary, figures.putObject("aged.runBytes"), closingsPerSecond * seconds);
+    addRunSizes(summary, figures.putObject("aged.runBytes"));
 
     double retainedCount = closingsPerSecond * (double) ClosedRuns.RUN_RETENTION_MILLIS / 1e3;
     figures
@@ -91,9 +92,10 @@ public final class AgedFigures {
   }
 
   /** A send's share of a closed run is what it stores until the retention ends. */
-  private static void addRunSizes(Summary summary, ObjectNode row, double closedCount) {
+  private static void addRunSizes(Summary summary, ObjectNode row) {
     double runsPerSend =
-        closedCount / (double) Math.max(1, summary.getHistogram("ack").getTotalCount());
+        (double) summary.getCount("aged.closingsPerHour")
+            / (double) summary.getCount("aged.sendsPerHour");
     long withHistory = summary.getCount("aged.withHistoryBytes");
     long withoutHistory = summary.getCount("aged.withoutHistoryBytes");
     row.put("live", summary.getCount("aged.liveRunBytes"))
