@@ -45,8 +45,11 @@ final class RocksOptions implements AutoCloseable {
   private static final int LEVEL0_STOP_FILES = 80;
   private static final int LEVEL_SIZE_RATIO = 5;
 
-  /** Limits level 0 and the level below it, and thus a compaction's temporary disk space. */
-  private static final long BASE_LEVEL_BYTES = 64 << 20;
+  /**
+   * Limits level 0 and the level below it. Each compaction of level 0 rewrites that level, about
+   * every 20 s at any rate, which took 0.7 cores at 64 MiB.
+   */
+  private static final long BASE_LEVEL_BYTES = 8 << 20;
 
   /** The most that one compaction writes before it deletes its input. */
   static final long MAX_COMPACTION_BYTES = 400 << 20;

@@ -1,5 +1,6 @@
 package dev.mailrun.storage.rocksdb;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -188,15 +190,15 @@ class RocksStateStoreTest extends StateStoreContract {
         for (int number = 0; number < 2000; number++) {
           if (round == 0) {
             batch.put(Table.PAYLOADS, encodeKey(number), value);
-          } else if (round == 1 ? number % 5 == 1 : number % 100 != 0) {
+          } else if (round == 1 ? number % 5 >= 3 : number % 100 != 0) {
             batch.delete(Table.PAYLOADS, encodeKey(number));
           }
         }
         store.write(batch);
         assertThat(store.canFlushFreeSpace()).isTrue();
         store.flush();
-        // The compaction of the first deletions moves the other values to a blob file.
-        while (measureDirectoryBytes() > List.of(50_000_000, 35_000_000, 10_000_000).get(round)) {
+        // Each round of deletions exceeds the garbage that blob files may keep.
+        while (measureDirectoryBytes() > List.of(50_000_000, 27_000_000, 10_000_000).get(round)) {
           Thread.sleep(20);
         }
       }
@@ -216,21 +218,19 @@ class RocksStateStoreTest extends StateStoreContract {
     byte[] value = createBytes(4_000);
     try (StateStore store = openStore()) {
       var puts = new WriteBatch();
-      var deletions = new WriteBatch();
-      for (int number = 0; number < 12_000; number++) {
+      for (int number = 0; number < 9_600; number++) {
         short slot = (short) (number % 4 == 0 ? 0 : 1);
         byte[] key = ByteBuffer.allocate(6).putShort(slot).putInt(number).array();
         puts.put(Table.PAYLOADS, key, value);
-        if (number % 5 == 0) {
-          deletions.delete(Table.PAYLOADS, key);
-        }
       }
-      for (WriteBatch batch : List.of(puts, deletions)) {
-        store.write(batch);
-        store.flush();
-      }
-      // The compaction of the deletions moves the other 38.4 MB to a blob file.
-      while (measureDirectoryBytes() > 41_000_000) {
+      store.write(puts);
+      store.flush();
+      // These 38.4 MB exceed level 0, so a compaction moves them to a blob file.
+      File[] blobFiles = {};
+      while (Stream.of(blobFiles).mapToLong(File::length).sum() < 38_000_000
+          || measureDirectoryBytes() > 41_000_000) {
+        blobFiles =
+            requireNonNull(directory.toFile().listFiles((_, name) -> name.endsWith(".blob")));
         Thread.sleep(20);
       }
 
