@@ -32,7 +32,7 @@ final class ExactKeys extends BeanDeserializerModifier {
       JsonDeserializer<?> standard) {
     Class<?> keyType = type.getKeyType().getRawClass();
     return standard.getClass() == MapDeserializer.class
-            && ClassUtil.isJDKClass(keyType)
+            && (ClassUtil.isJDKClass(keyType) || CodecRules.hasCurrentVersion(config))
             && !keyType.isAssignableFrom(String.class)
             && !CodecRules.isFirstStrict(config)
         ? new CheckingDeserializer((MapDeserializer) standard)

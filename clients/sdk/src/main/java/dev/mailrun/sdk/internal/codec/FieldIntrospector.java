@@ -63,7 +63,10 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
   @Override
   public @Nullable PropertyName findRenameByField(
       MapperConfig<?> config, AnnotatedField field, PropertyName implicitName) {
-    return findJavaBeanName(field);
+    // KotlinIntrospector links them by the metadata, which also tells isActive from "active".
+    return KotlinIntrospector.isActive(config) && hasFieldNamedAsBean(field)
+        ? null
+        : findJavaBeanName(field);
   }
 
   @Override
@@ -233,6 +236,13 @@ final class FieldIntrospector extends NopAnnotationIntrospector {
     return isNamedAsItsGetter(field) && KotlinClasses.isKotlinClass(field.getDeclaringClass())
         ? PropertyName.construct(toBeanName(field.getName().substring(2)))
         : null;
+  }
+
+  private static boolean hasFieldNamedAsBean(AnnotatedField field) {
+    PropertyName name = findJavaBeanName(field);
+    return name != null
+        && InstanceFields.list(field.getDeclaringClass()).stream()
+            .anyMatch(other -> name.hasSimpleName(other.getName()));
   }
 
   private static boolean isNamedAsItsGetter(AnnotatedMember member) {

@@ -57,6 +57,14 @@ public final class InstanceFields {
     }
   }
 
+  static void setValue(Field field, Object owner, @Nullable Object value) {
+    try {
+      field.set(owner, value);
+    } catch (IllegalAccessException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
   /**
    * Returns whether only transient or ignored fields of {@code type} match {@code propertyName}.
    */

@@ -18,6 +18,8 @@ record KotlinClass(
     List<Class<?>> sealedSubclasses) {
   enum Kind {
     CLASS,
+    /** All parameters of its primary constructor are properties. */
+    DATA_CLASS,
     /** An {@code object} or a companion. */
     OBJECT,
     VALUE_CLASS

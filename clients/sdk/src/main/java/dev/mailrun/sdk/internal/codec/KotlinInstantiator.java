@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -29,6 +30,9 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
   /** The class of each parameter that is an unboxed value class. */
   private final transient Map<Integer, KotlinValueClass> valueClassesByIndex = new HashMap<>();
 
+  /** The field of each parameter that has its name and type, but need not be that property. */
+  private final transient Map<Integer, Field> fieldsByIndex;
+
   /** Takes the parameters, a bit for each default argument, and a marker. */
   private final transient @Nullable Constructor<?> defaultsConstructor;
 
@@ -47,6 +51,7 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
     this.creator = creator;
     this.requiredIndexes = requiredIndexes;
     this.omittableIndexes = omittableIndexes;
+    this.fieldsByIndex = findParameterFields(creator);
     Class<?>[] types = creator.constructor().getParameterTypes();
     for (int index = 0; index < types.length; index++) {
       KotlinClass.DeclaredType type = creator.parameters().get(index).type();
@@ -74,6 +79,25 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
     }
   }
 
+  private static Map<Integer, Field> findParameterFields(KotlinClass.Creator creator) {
+    Class<?> owner = creator.constructor().getDeclaringClass();
+    Map<Integer, Field> fields = new HashMap<>();
+    if (!KotlinClasses.hasKind(owner, KotlinClass.Kind.DATA_CLASS)
+        && KotlinIntrospector.isImplicitCreator(creator)) {
+      for (int index = 0; index < creator.parameters().size(); index++) {
+        for (Field field : InstanceFields.list(owner)) {
+          if (field.getName().equals(creator.parameters().get(index).name())
+              && field
+                  .getGenericType()
+                  .equals(creator.constructor().getParameters()[index].getParameterizedType())) {
+            fields.putIfAbsent(index, field);
+          }
+        }
+      }
+    }
+    return fields;
+  }
+
   @Override
   public Object createFromObjectWith(
       DeserializationContext context, SettableBeanProperty[] parameters, PropertyValueBuffer buffer)
@@ -98,9 +122,41 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
                     context, parameter, buffer, requiredIndexes.contains(index)));
       }
     }
-    if (!usesDefaults) {
-      return delegate().createFromObjectWith(context, values);
+    Object bean =
+        usesDefaults
+            ? createWithDefaults(context, values, defaultMasks)
+            : delegate().createFromObjectWith(context, values);
+    fieldsByIndex.forEach(
+        (index, field) -> {
+          if (buffer.hasParameter(parameters[index]) && values[index] != null) {
+            restoreField(bean, field, values[index]);
+          }
+        });
+    return bean;
+  }
+
+  /**
+   * The JSON has the value of the field. The constructor of {@code class Price(cents: Long) { val
+   * cents = cents * 100 }} takes it for its parameter, and the metadata does not show the
+   * difference.
+   */
+  private static void restoreField(Object bean, Field field, Object value) {
+    if (Objects.deepEquals(InstanceFields.getValue(field, bean), value)) {
+      return;
     }
+    if (InstanceFields.listWithTransient(bean.getClass())
+        .anyMatch(InstanceFields::isLazyDelegate)) {
+      throw new UnsupportedClassException(
+          bean.getClass(),
+          "its lazy properties may read the parameter "
+              + field.getName()
+              + ", which differs from the field. Make it a property, or add a @JsonCreator");
+    }
+    InstanceFields.setValue(field, bean, value);
+  }
+
+  private Object createWithDefaults(
+      DeserializationContext context, Object[] values, int[] defaultMasks) throws IOException {
     Object[] allValues = Arrays.copyOf(values, values.length + defaultMasks.length + 1);
     for (int index = 0; index < defaultMasks.length; index++) {
       allValues[values.length + index] = defaultMasks[index];

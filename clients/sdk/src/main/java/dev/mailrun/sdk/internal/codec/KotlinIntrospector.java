@@ -83,7 +83,7 @@ final class KotlinIntrospector extends NopAnnotationIntrospector
    * Returns whether the JSON has all arguments of a primary constructor. Otherwise the class is
    * mapped by its fields. So is one whose fields may be assigned after its object is complete.
    */
-  private static boolean isImplicitCreator(KotlinClass.Creator creator) {
+  static boolean isImplicitCreator(KotlinClass.Creator creator) {
     Class<?> type = creator.constructor().getDeclaringClass();
     List<Field> fields = InstanceFields.list(type);
     return creator.isPrimary()
@@ -202,7 +202,7 @@ final class KotlinIntrospector extends NopAnnotationIntrospector
       return null;
     }
     return annotated instanceof AnnotatedClass
-        ? valueClass.createReadConverter()
+        ? valueClass.createReadConverter(annotated.getType())
         : valueClass.createUnboxingConverter(getValueType(annotated));
   }
 

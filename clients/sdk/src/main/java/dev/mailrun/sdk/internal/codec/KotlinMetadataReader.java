@@ -45,7 +45,11 @@ final class KotlinMetadataReader {
         switch (Attributes.getKind(source)) {
           case OBJECT, COMPANION_OBJECT -> KotlinClass.Kind.OBJECT;
           default ->
-              Attributes.isValue(source) ? KotlinClass.Kind.VALUE_CLASS : KotlinClass.Kind.CLASS;
+              Attributes.isValue(source)
+                  ? KotlinClass.Kind.VALUE_CLASS
+                  : Attributes.isData(source)
+                      ? KotlinClass.Kind.DATA_CLASS
+                      : KotlinClass.Kind.CLASS;
         };
     return new KotlinClass(
         kind,

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.Converter;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -117,8 +119,11 @@ final class KotlinValueClass {
     return new FunctionConverter(type, getJsonType(), this::toJsonValue);
   }
 
-  Converter<Object, Object> createReadConverter() {
-    return new FunctionConverter(getJsonType(), type, this::fromJsonValue);
+  /** {@code declaredType} is this class with its type arguments. */
+  Converter<Object, Object> createReadConverter(JavaType declaredType) {
+    JavaType jsonType =
+        TypeFactory.defaultInstance().resolveMemberType(getJsonType(), declaredType.getBindings());
+    return new FunctionConverter(jsonType, type, this::fromJsonValue);
   }
 
   JsonSerializer<Object> createKeySerializer() {
@@ -151,7 +156,13 @@ final class KotlinValueClass {
     if (isDuration()) {
       return Duration.class;
     }
-    return wrappedClass != null ? wrappedClass.getJsonType() : field.getGenericType();
+    if (wrappedClass != null) {
+      return wrappedClass.getJsonType();
+    }
+    // A nullable property or element admits null, which the deserializer of a primitive refuses.
+    return field.getType().isPrimitive()
+        ? ClassUtil.wrapperType(field.getType())
+        : field.getGenericType();
   }
 
   private @Nullable Object toJsonValue(Object instance) {

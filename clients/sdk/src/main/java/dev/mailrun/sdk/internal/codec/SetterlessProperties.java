@@ -89,7 +89,7 @@ public final class SetterlessProperties {
         config.getTypeFactory().resolveMemberType(field.getGenericType(), owner.getBindings());
     return (context, property, bean, json) -> {
       if (!hasValue(context, property, bean, json)) {
-        setField(field, bean, readValue(context, property, fieldType, json));
+        InstanceFields.setValue(field, bean, readValue(context, property, fieldType, json));
       }
     };
   }
@@ -145,14 +145,6 @@ public final class SetterlessProperties {
       return typeDeserializer == null
           ? deserializer.deserialize(parser, context)
           : deserializer.deserializeWithType(parser, context, typeDeserializer);
-    }
-  }
-
-  private static void setField(Field field, Object bean, @Nullable Object value) {
-    try {
-      field.set(bean, value);
-    } catch (IllegalAccessException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
     }
   }
 

@@ -1,0 +1,139 @@
+package dev.mailrun.values;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.TypeToken;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import lombok.Getter;
+import lombok.Value;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Classes whose constructors, keys or property names do not correspond to their JSON one to one.
+ */
+final class ClassShapeTest {
+  @Test
+  void fieldThatIsComputedFromAParameterOfItsNameGetsTheSentValue() {
+    assertThat(Json.decodeText("{\"price\":500}", ScaledPrice.class).getPrice()).isEqualTo(500);
+    assertThat(Json.decodeText("{\"balance\":500}", ScaledBalance.class).getBalance())
+        .isEqualTo(500);
+    assertThat(Json.decodeText(Json.encodeText(new Invoice("7")), Invoice.class).getId())
+        .isEqualTo("invoice-7");
+  }
+
+  @Test
+  void lazyPropertyIsNotComputedFromAParameterThatDiffersFromItsField() {
+    assertThatThrownBy(() -> Json.decodeText("{\"price\":500}", LazyScaledPrice.class))
+        .hasMessageContaining("lazy")
+        .hasMessageContaining("price");
+  }
+
+  @Test
+  void constructorConvertsAnArgumentThatItsFieldCannotHold() {
+    Lengths lengths = Json.decodeText("{\"items\":[\"abc\"],\"note\":null}", Lengths.class);
+
+    assertThat(lengths.getItems()).containsExactly(3);
+    assertThat(lengths.getNote()).isEqualTo("none");
+  }
+
+  @Test
+  void initBlockOfADataClassMayAssignAProperty() {
+    assertThat(Json.decodeText("{\"email\":\"A@example.org\"}", Subscriber.class).getEmail())
+        .isEqualTo("a@example.org");
+  }
+
+  @Test
+  void nullableValueClassOfAPrimitiveMayBeNull() {
+    String json = "{\"total\":null,\"items\":[5,null]}";
+
+    assertThat(Json.encodeText(Json.decodeText(json, Discounts.class))).isEqualTo(json);
+  }
+
+  @Test
+  void otherValueClassOfAPrimitiveRefusesNull() {
+    assertThatThrownBy(() -> Json.decodeText("{\"cents\":null}", Balance.class))
+        .hasMessageContaining("field /cents");
+  }
+
+  record Currency(@JsonValue String code) {
+    @JsonCreator
+    static Currency parseCode(String code) {
+      return new Currency(code.toUpperCase(Locale.ROOT));
+    }
+  }
+
+  record Totals(Map<Currency, Long> cents) {}
+
+  @Test
+  void keyOfAnApplicationClassIsNotRepeatedInAnotherForm() {
+    assertThatThrownBy(() -> Json.decodeText("{\"cents\":{\"EUR\":1,\"eur\":2}}", Totals.class))
+        .hasMessageContainingAll("field /cents", "equals an earlier key");
+    assertThatThrownBy(
+            () -> Json.decodeText("{\"names\":{\"1\":\"a\",\"01\":\"b\"}}", CentsByTier.class))
+        .hasMessageContainingAll("field /names", "equals an earlier key");
+  }
+
+  @Test
+  void kotlinPropertyMayHaveTheBeanNameOfAnother() {
+    String json = "{\"isRefunded\":true,\"refunded\":950}";
+
+    assertThat(Json.decodeText(json, Refund.class)).isEqualTo(new Refund(true, 950));
+    assertThat(Json.encodeText(new Refund(true, 950))).isEqualTo(json);
+  }
+
+  @Test
+  @ExpectedToFail("The Java name is an alias, and the last key of a property wins")
+  void declaredNameIsNotOverriddenByTheJavaName() {
+    String json = "{\"charge_id\":\"a\",\"chargeId\":\"b\",\"card_brand\":\"dinersClub\"}";
+
+    assertThatThrownBy(() -> Json.decodeText(json, Jackson3Samples.Charge.class))
+        .isInstanceOf(PayloadDecodeException.class);
+  }
+
+  @Test
+  void genericValueClassAtTheRootHoldsItsTypeArgument() {
+    assertThat(
+            Json.wrapText("{\"grams\":5}")
+                .decode(new TypeToken<Validated<Weight>>() {}, JacksonCodec.DEFAULT))
+        .hasToString("Validated(value=Weight(grams=5))");
+  }
+
+  @Test
+  @ExpectedToFail("The wrapped value is decoded without the type argument, as a map")
+  void genericValueClassOfAPropertyHoldsItsTypeArgument() {
+    assertThat(Json.decodeText("{\"weight\":{\"grams\":5}}", Parcel.class).toString())
+        .contains("Weight(grams=5)");
+  }
+
+  @Test
+  @ExpectedToFail("Jackson maps the class as a collection, which needs a default constructor")
+  void kotlinListByDelegationRoundTrips() {
+    var names = new Names(List.of("a"));
+
+    assertThat(Json.decodeText(Json.encodeText(names), Names.class).getItems())
+        .containsExactly("a");
+  }
+
+  @Value
+  static class Price {
+    long netCents;
+
+    @Getter(lazy = true)
+    long grossCents = netCents * 2;
+  }
+
+  @Test
+  @ExpectedToFail("The cache is an AtomicReference<Object>, which gets an Integer")
+  void lazyGetterOfLombokRoundTrips() {
+    assertThat(Json.decodeText(Json.encodeText(new Price(5)), Price.class).getGrossCents())
+        .isEqualTo(10);
+  }
+}

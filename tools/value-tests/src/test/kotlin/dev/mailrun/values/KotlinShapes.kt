@@ -1,0 +1,45 @@
+package dev.mailrun.values
+
+class ScaledPrice(price: Long) {
+  val price = price * 100
+}
+
+class ScaledBalance(balance: Long) {
+  var balance = balance * 100
+}
+
+open class Entity(val id: String)
+
+class Invoice(id: String) : Entity("invoice-$id")
+
+class LazyScaledPrice(price: Long) {
+  val price = price * 100
+  val doubled: Long by lazy { price * 2 }
+}
+
+class Lengths(items: List<String>, note: String?) {
+  val items: List<Int> = items.map { it.length }
+  val note: String = note ?: "none"
+}
+
+data class Subscriber(var email: String) {
+  init {
+    email = email.lowercase()
+  }
+}
+
+data class Discounts(val total: Cents?, val items: List<Cents?>)
+
+class Balance {
+  var cents = Cents(0)
+}
+
+data class CentsByTier(val names: Map<Cents, String>)
+
+data class Refund(val isRefunded: Boolean, val refunded: Long)
+
+@JvmInline value class Validated<T>(val value: T)
+
+data class Parcel(val weight: Validated<Weight>)
+
+data class Names(val items: List<String>) : List<String> by items
