@@ -1,20 +1,28 @@
 package dev.mailrun.values;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.codec.VersionedCodec;
+import dev.mailrun.sdk.internal.migration.EarlierRules;
+import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import lombok.Getter;
 import lombok.Value;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.openapitools.jackson.nullable.JsonNullable;
 
 /**
  * Classes whose constructors, keys or property names do not correspond to their JSON one to one.
@@ -87,6 +95,50 @@ final class ClassShapeTest {
 
     assertThat(Json.decodeText(json, Refund.class)).isEqualTo(new Refund(true, 950));
     assertThat(Json.encodeText(new Refund(true, 950))).isEqualTo(json);
+  }
+
+  record Address(Optional<String> city, Optional<BigDecimal> latitude) {}
+
+  record Attendance(String value, boolean present) {}
+
+  record Update(JsonNullable<Attendance> attendance) {}
+
+  private static String encodeAsRelease3(Object value) throws IOException {
+    PayloadCodec codec =
+        VersionedCodec.applyRules(JacksonCodec.DEFAULT, EarlierRules.SECOND_STRICT);
+    return new String(codec.encode(value, value.getClass()).getBytes(), UTF_8);
+  }
+
+  record Patch(
+      JsonNullable<Address> address, JsonNullable<String> note, JsonNullable<Long> cents) {}
+
+  @Test
+  void jsonNullableFromAClientOfRelease3KeepsItsContent() throws IOException {
+    var address =
+        new Address(Optional.of("Bern"), Optional.of(new BigDecimal("46.9480000000000000010")));
+    var patch =
+        new Patch(JsonNullable.of(address), JsonNullable.of(null), JsonNullable.undefined());
+
+    assertThat(Json.decodeText(encodeAsRelease3(patch), Patch.class)).isEqualTo(patch);
+    assertThat(Json.decodeText(Json.encodeText(patch), Patch.class)).isEqualTo(patch);
+  }
+
+  @Test
+  void contentOfAJsonNullableMayHaveTheKeysOfRelease3() {
+    String json = "{\"attendance\":{\"value\":\"a\",\"present\":false}}";
+
+    assertThat(Json.decodeText(json, Update.class).attendance().get())
+        .isEqualTo(new Attendance("a", false));
+  }
+
+  record Metadata(JsonNullable<Map<String, Object>> entries) {}
+
+  @Test
+  @ExpectedToFail("The object that 0.3.0 writes is also a valid content")
+  void jsonNullableMapFromAClientOfRelease3KeepsItsContent() throws IOException {
+    var metadata = new Metadata(JsonNullable.of(Map.of("channel", "app")));
+
+    assertThat(Json.decodeText(encodeAsRelease3(metadata), Metadata.class)).isEqualTo(metadata);
   }
 
   @Test

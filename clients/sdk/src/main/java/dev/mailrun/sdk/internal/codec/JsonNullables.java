@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -21,6 +22,7 @@ import com.fasterxml.jackson.databind.jsontype.TypeDeserializer;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.util.List;
@@ -77,7 +79,7 @@ final class JsonNullables {
     public JsonDeserializer<?> modifyDeserializer(
         DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
       return needsMapping(config, description.getType())
-          ? new Deserializer(description.getType(), null)
+          ? new Deserializer(description.getType(), null, false)
           : standard;
     }
   }
@@ -144,7 +146,14 @@ final class JsonNullables {
     private final Method factoryMethod;
     private final @Nullable JsonDeserializer<Object> contentDeserializer;
 
-    Deserializer(JavaType type, @Nullable JsonDeserializer<Object> contentDeserializer) {
+    /** True if no content can be mistaken for the object that 0.3.0 writes. */
+    private final boolean acceptsFieldForm;
+
+    Deserializer(
+        JavaType type,
+        @Nullable JsonDeserializer<Object> contentDeserializer,
+        boolean acceptsFieldForm) {
+      this.acceptsFieldForm = acceptsFieldForm;
       this.type = type;
       this.factoryMethod = Reflection.getMethod(type.getRawClass(), "of", Object.class);
       this.contentDeserializer = contentDeserializer;
@@ -163,11 +172,62 @@ final class JsonNullables {
           type,
           typeIds == null
               ? content
-              : new TypeWrappedDeserializer(typeIds.forProperty(property), content));
+              : new TypeWrappedDeserializer(typeIds.forProperty(property), content),
+          typeIds == null && !mayHavePresenceKey(context, contentType));
+    }
+
+    private static boolean mayHavePresenceKey(
+        DeserializationContext context, JavaType contentType) {
+      if (contentType.isMapLikeType()
+          || contentType.isJavaLangObject()
+          || Iterable.class.isAssignableFrom(contentType.getRawClass())) {
+        // The JsonNode of both versions of Jackson is an Iterable.
+        return !contentType.isCollectionLikeType();
+      }
+      BeanDescription description = context.getConfig().introspect(contentType);
+      return description.findAnySetterAccessor() != null
+          || description.findProperties().stream()
+              .anyMatch(property -> property.getName().equals("present"));
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (!acceptsFieldForm || !parser.isExpectedStartObjectToken()) {
+        return readContent(parser, context);
+      }
+      // The clients of 0.3.0 write the fields, as in {"value": 5, "present": true}.
+      TokenBuffer object = context.bufferAsCopyOfValue(parser);
+      TokenBuffer value = null;
+      JsonToken presence = null;
+      boolean hasOtherKey = false;
+      try (JsonParser keys = object.asParserOnFirstToken()) {
+        for (String key = keys.nextFieldName(); key != null; key = keys.nextFieldName()) {
+          JsonToken token = keys.nextToken();
+          switch (key) {
+            case "value" -> value = context.bufferAsCopyOfValue(keys);
+            case "present" -> presence = token;
+            case "null", "nonNull", "undefined" -> {}
+            default -> hasOtherKey = true;
+          }
+          keys.skipChildren();
+        }
+      }
+      TokenBuffer content = object;
+      if (value != null && presence != null && presence.isBoolean() && !hasOtherKey) {
+        if (presence == JsonToken.VALUE_FALSE) {
+          return getAbsentValue(context);
+        }
+        content = value;
+      }
+      try (JsonParser buffered = content.asParserOnFirstToken()) {
+        return buffered.hasToken(JsonToken.VALUE_NULL)
+            ? getNullValue(context)
+            : readContent(buffered, context);
+      }
+    }
+
+    private Object readContent(JsonParser parser, DeserializationContext context)
         throws IOException {
       return Reflection.invokeMethod(
           factoryMethod,
