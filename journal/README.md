@@ -113,6 +113,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The new-user trial](new-user-trial.md)
 - [Independent check of deploys, upgrades and operator commands](operator-check.md)
 - [Independent check of the fault handling of 0.4.0](check-of-0.4.0-faults.md)
+- [Independent check of the values of 0.4.0](check-of-0.4.0-values.md)
 - [Planted bugs](planted-bugs.md)
 - [Review of the tests that changed in 0.4.0](review-of-0.4.0-tests.md)
 - [Review of the tests that changed with the fixes](review-of-changed-tests.md)

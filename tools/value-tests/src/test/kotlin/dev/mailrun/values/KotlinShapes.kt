@@ -43,3 +43,7 @@ data class Refund(val isRefunded: Boolean, val refunded: Long)
 data class Parcel(val weight: Validated<Weight>)
 
 data class Names(val items: List<String>) : List<String> by items
+
+@JvmInline value class OptionalText(val text: String?)
+
+data class Remarks(val items: List<OptionalText>)
