@@ -128,10 +128,16 @@ final class RestoredVersionScenario {
         new FaultSchedule(
             scheduler, target, new Clients(scheduler, target, random.split()), random.split());
     target.initializeForRestore();
-    addWorker(target, keepsBuild ? SOURCE_BUILD_ID : "target", version);
+    SimulatedWorker worker = addWorker(target, keepsBuild ? SOURCE_BUILD_ID : "target", version);
     operator.restoreRows(
         rows, PartitionEngine.STATE_MACHINE_VERSION, namesBuilds ? lastBuilds : List.of());
     RUN_IDS.forEach(runId -> releaseRun(operator, runId));
+    if (namesBuilds && keepsBuild && version > 0) {
+      // The tasks that the backup's build loses here must not give version 0 on its successor.
+      scheduler.runFor(new Latency(0, LOAD_PERIOD.toNanos() / 10).draw(random));
+      worker.kill();
+      addWorker(target, "successor", version);
+    }
     faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
     scheduler.runFor(FAULT_PERIOD);
     faults.heal(false);
