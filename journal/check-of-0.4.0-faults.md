@@ -66,6 +66,17 @@ Each was reproduced at least twice, and did not appear without its trigger. The 
 | 6 | During an upgrade, all nodes restart with wall clocks that were set back. Partitions refuse sends until the last node is upgraded, and `correct-time` blames the clocks. Seen in 4 of 7 runs | A new node that leads records its log time at version 3 too, and the command checks the clocks before the version |
 | 7 | A run to which a worker of 0.4.0 has committed gets no task from a worker of 0.3.0, and is not listed as parked | Intended, but the docs did not say that the SDK cannot be rolled back |
 
+## After the fixes
+
+| Finds | Change | The same scripts, once each |
+|---|---|---|
+| 1, 2 | ccf4b130 | Both cases of each take the source's branch. Three other restore tests still pass |
+| 3 | b1fd582b | The gateway and the idle client reveal the restore |
+| 5 | c3bcdde7 | Both directories serve, and a state file still reveals a real restore. Eight disk faults under 15,795 further send attempts gave no violation |
+| 4, 7 | Stated in `docs/replication.md` and the changelog | |
+
+Find 6 was not tested again.
+
 ## Wrong guesses
 
 - A node that missed a correction of 0.3.0 was expected to spread its old log time after its upgrade. A replica records that time only from version 4 or as a leader.
