@@ -90,6 +90,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
 - [Benchmarking long runs](long-workloads.md)
+- [The aged benchmark](aged-benchmark.md)
 - [Workloads other than shipments](other-workloads.md)
 - [Traffic that the product was not tuned to](traffic-mixes.md)
 - [CPU per send on three nodes of two cores](cpu-per-send.md)
@@ -105,6 +106,8 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 
 ## Tests and reviews
 
+- [Independent check of the fault handling of 0.4.0](check-of-0.4.0-faults.md)
+- [Check of the values of 0.4.0](check-of-0.4.0-values.md)
 - [Tests of the cluster faults of 0.1.0](cluster-fault-audit.md)
 - [An independent check of the core under faults](core-check.md)
 - [Fault tests on real processes](fault-tests.md)
@@ -112,8 +115,6 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [What the code assumes of its libraries](library-audit.md)
 - [The new-user trial](new-user-trial.md)
 - [Independent check of deploys, upgrades and operator commands](operator-check.md)
-- [Independent check of the fault handling of 0.4.0](check-of-0.4.0-faults.md)
-- [Independent check of the values of 0.4.0](check-of-0.4.0-values.md)
 - [Planted bugs](planted-bugs.md)
 - [Review of the tests that changed in 0.4.0](review-of-0.4.0-tests.md)
 - [Review of the tests that changed with the fixes](review-of-changed-tests.md)

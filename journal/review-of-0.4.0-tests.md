@@ -64,3 +64,9 @@ of time, disks, dispatch and the engine, but not those of the storage, HTTP and 
 | No getter's shape is refused | 53 of 63 cases of `UnmappedGetterTest` |
 | A parked run returns to a build that it killed before its retry time | Seven tests of `DispatcherTest`; only 1 of 100 seeds of `steps` |
 | A parked run is retried every 5 s | 15 of 100 seeds of `steps`, of which about one in six has such a run |
+
+## Two later changes
+
+Another model, which did not write them, reviewed two tests of `RocksStateStoreTest` that changed with the base level of 8 MiB. `sizeEstimateIncludesBlobFiles`
+has the same assertions, and now also waits for the blob file. `deletedBlobsFreeTheirDiskSpaceWithoutFurtherWrites` deletes 40% instead of 20% in its middle round, with 3 MB of
+slack as before. It no longer shows that 20% is reclaimed, which was a side effect of level 0 and is below the garbage that blob files may keep.
