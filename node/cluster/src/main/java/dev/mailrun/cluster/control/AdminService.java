@@ -91,7 +91,7 @@ final class AdminService implements ClusterAdmin {
       onResponse.accept(
           createError(
               FAILED_PRECONDITION,
-              "A correction needs a majority of all nodes running, with wall clocks within 1 s of each other"));
+              "A correction needs a majority of all nodes running, with wall clocks within 1 s of each other, and no node of 0.3.0"));
       return;
     }
     new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)
