@@ -43,7 +43,7 @@ older than the mark. It is evidence only if its holder would have received a lat
 | A client has been idle since the snapshot, and wakes up after the restore | It confirms only if it has dialed the node at least every 7 s since |
 | The state file is on another partition, logical volume, subvolume or dataset of the same disk | `BlockDevices` follows sysfs to whole disks. Such a file can only contradict |
 | The state file could not be written, and stays at the moment of the snapshot | It is deleted after the first error |
-| The node reboots again within the timeout | The confirmation is durable. Without one, the first doubt stays |
+| The node reboots again within the timeout | The confirmation is durable. Without one, the first doubt stays while a replica depends on it ([below](#a-doubt-that-outlived-its-replicas)) |
 
 And contradictions that would have been wrong:
 
@@ -181,6 +181,21 @@ before the change, and the 11 real rollbacks are detected before and after it.
 One detection is gone: a node is moved by a file copy, and the old directory is started again after a reboot. That history equals the rehearsal, and without the
 reboot it never was detected. Peers and clients still contradict it. Two false alarms remain, as they equal a rollback: an unforked block-level clone
 that ran while the original was stopped, and a second upgrade after a data loss or over 64 starts have erased the lineage.
+
+### A doubt that outlived its replicas
+
+`reconfiguration` seed 50007920 of ccf4b130, one of 8,000, never elected a leader again. Node 3 started from a restored volume, and leaders
+refilled it within 1.1 s. Then node 1 was restored, and all nodes lost power. The verification of node 3's first mount was still pending, as only
+its timeout of 2 s ended it, so the marks of that process could not confirm the second mount, and the state file held no other. An unconfirmed
+disk beside a rolled-back one does not count, so every group waited for `confirm-disk`. No data was lost.
+
+| Option | Why not | Used |
+|---|---|---|
+| End the verification once leaders have verified every replica | It would end before its confirmation in an ordinary reboot, and shorten the time in which a client can contradict the disk | No |
+| At a new mount, end an unconfirmed verification on which no replica depends | | Yes |
+
+The result is the state that the timeout would have produced. Both cases of `DiskVerificationTest.diskThatALeaderHasVerifiedCanBeConfirmedAtARebootWithinTheTimeout`
+failed before the change. With only this change applied to ccf4b130, the seed has the same faults at the same times, and passes.
 
 ### A wider assumption than was stated
 

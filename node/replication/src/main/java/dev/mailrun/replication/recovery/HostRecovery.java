@@ -130,6 +130,11 @@ public final class HostRecovery {
     } else {
       if (groups.values().stream().anyMatch(DurableGroupState::isRemounted)) {
         ledger.verification.beginWithoutRecord();
+      } else if (directory.getOrigin() == Origin.REMOUNTED && !ledger.verification.isConfirmed()) {
+        // No replica depends on the verification of an earlier mount, which the last process would
+        // have ended at its timeout. Left pending, it would bar that process's marks from
+        // confirming this mount.
+        ledger.verification.end();
       }
       if (directory.getOrigin() == Origin.REMOUNTED && witnessed == null) {
         beginVerification(ledger);

@@ -234,6 +234,31 @@ class DiskVerificationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void diskThatALeaderHasVerifiedCanBeConfirmedAtARebootWithinTheTimeout(boolean rolledBack) {
+    TestNode.Backup image = second.copyBlocks();
+    cluster.write(5);
+    cluster.nodes.forEach(TestNode::kill);
+    if (rolledBack) {
+      second.replaceVolume(image);
+    } else {
+      moveVolume(second);
+    }
+    first.start();
+    third.start();
+    cluster.write(1);
+    second.start();
+    cluster.runFor(1_500);
+    assertThat(second.hasSuspectReplica()).isFalse();
+    cluster.nodes.forEach(TestNode::losePower);
+    second.start();
+    third.start();
+
+    assertThat(cluster.tryWrite(WAIT_MILLIS)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void clientConfirmsOnlyIfItKeptTryingToConnect(boolean uninterrupted) {
     SyncMark mark = getMark(second);
     moveSecondVolumeWithoutAWitness();
