@@ -82,10 +82,47 @@ The earlier proof concluded that no fixed deadline exists. It assumed that a wai
 
 This does not change when a wait expires, only what is promised about it. In the first history the timeout is 10 s later than its
 deadline, as is every other timeout during that lag, and events win until then. `postponedMs` says so. That is an exception to
-"at the deadline the timeout wins", in the case in which lateness is already a known limit.
+"at the deadline the timeout wins". I claimed that it occurs only where lateness is already a known limit. That was false:
+see [postponements without a lag](#postponements-without-a-lag), of which one case remains.
 
 The tester's script exits with 0 in all three cases, unchanged: 0 of 108 timeouts were early, and the deadline moved by 0 ms.
 
+## Postponements without a lag
+
+After e784f310, seeds had postponements although their faults allow no lag. 42e903a7 loosened the simulator's bound instead of
+tracing them, and [a review](bugs/new-postponement-without-lag.md) found that. The bound is the allowed lag again.
+The flaws were older, but possible lags had been too rare to show them. Each entry's advance, width and lag showed five causes:
+
+| Seed, postponement | Trace | Change |
+|---|---|---|
+| `suspended-survivor` 204 and 267, 422 and 335 ms | An interval of 0.9 s narrowed. The jump of log time counted, although the deadline starts at the interval's end. | A wait ignores as much catch-up as its interval was wide. |
+| `suspended-survivor` 22, 7 ms | Log time stalled while the interval widened, and its recovery counted as 337 ms. | The counter subtracts the stall, up to the width. |
+| The same | A worker had left a lag of 66 ms, since it ends none below 100 ms. The margin was 60 ms. | A lag of up to 200 ms is part of the deadline in full. |
+| `mixed` 134, 78 ms | A machine outlived the outage, but the new leader's reading of its uptime was old. The age counted as a catch-up. | Entries carry the age. It counts if the reading followed the previous entry. |
+| `stopped-clocks` 756 and 1388, 122 and 3 ms | A worker that was a few ms ahead caused a possible lag of 1 s, from the tolerance. The wait then took the catch-up of that stop or a later one. | The tolerance is at most the lag itself. |
+
+The first four changes were measured only together:
+
+| Failed seeds under the strict bound | `suspended-survivor` | `stopped-clocks` | `mixed` |
+|---|---|---|---|
+| Before | 9 of 300 | 7 of 300 | 2 of 563 |
+| The first four changes | 0 of 2,000 | 9 of 2,000 | 0 of 2,000 |
+| All five | 0 of 500 | 0 of 3,000 | 0 of 4,000 |
+
+The last change has a cost. If both clocks of a majority stop for less than twice the time by which the worker's time trails,
+the stop is now covered only in part. The error stays below that trailing time, which a shorter stop could already cause.
+
+| Not built | Reason |
+|---|---|
+| Revert e784f310 | Timeouts are early by the whole suspension beside a peer whose clocks both stopped. |
+| Put every possible lag into the deadline | One clock that is a day fast, beside a dead node, delays each timeout by a day. |
+| End a wait's claim to a postponement at the first entry without a lag | A new leader may not know of the lag yet. |
+
 ## What remains
+
+One wall clock is 3 s fast, a node is down, a wait opens, and all machines lose power (`reconfiguration` 1450, 100 ms). No uptime
+measures the outage, and the log is the same as after a real lag that the restart ended. The timeout is postponed by the unmeasured time, up to
+the lag, since it would otherwise be early in that other history. The simulator rejects such a seed. Two things would narrow the case and are not built:
+the uptimes of workers, as in version 3, and ignoring a jump that is too short to reach any wall clock's time.
 
 Both clocks of a majority of a partition's voters can stop together with the worker's, and `currentTime()` lags with cluster time.

@@ -12,7 +12,7 @@ of time, disks, dispatch and the engine, but not those of the storage, HTTP and 
 
 | Test | What was lost | Now |
 |---|---|---|
-| The simulator's bound on postponements (42e903a7) | After seeds had failed, the bound went from the allowed lag to the sum of all nodes' suspensions, in every seed. That hid [a regression](bugs/new-postponement-without-lag.md) | Seeds that allow a lag have the old bound again. The others keep the loose one while the bug is open, and `PostponementTest` applies the old one as an expected failure |
+| The simulator's bound on postponements (42e903a7) | After seeds had failed, the bound went from the allowed lag to the sum of all nodes' suspensions, in every seed. That hid [a regression](bugs/new-postponement-without-lag.md) | Seeds that allow a lag have the old bound again. The others kept the loose one until the fix, and `PostponementTest` applied the old one as an expected failure |
 | The same commit's rule that a postponement counts as lateness | It applied to timeouts, but not to events that won late. No test showed that either check can fail | It applies to both. `HistoryCheckerTest` has three more tests |
 | `backlogOfASmallWorkerIsNotDelayedAfterCommitsHaveBecomeSlow` | It passed because it skipped its first 25 rounds. Its old body still fails | The old body is an expected failure again. The new one has its own name |
 | `anyTwoOfManyNodesReportTheUptimeOfACommonMachine` | It was deleted, but still fails, and uptimes still measure outages during a possible lag | Restored as an expected failure |

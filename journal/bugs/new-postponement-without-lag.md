@@ -2,7 +2,7 @@
 
 Found by a reviewer, a model, at 406361c6.
 
-Status: open
+Status: fixed, except after a reboot of all machines during a possible lag. See [the causes](../confirmed-deadlines.md#postponements-without-a-lag).
 
 ## Promise
 
@@ -34,5 +34,5 @@ early timeouts beside a peer whose clocks both stopped. `stopped-clocks` was not
 
 ## Test
 
-`PostponementTest.suspensionOfOneNodeBesideRestartedPeersPostponesNoTimeout` is expected to fail. It takes the first failing seed of a range,
-so that unrelated changes, which shift every seed, do not make it pass. The case without a suspension has no test of its own.
+`PostponementTest.suspensionOfOneNodeBesideRestartedPeersPostponesNoTimeout` runs a range of seeds, because unrelated changes shift every seed.
+`CatchUpTest`, `CatchUpCounterTest` and `WorkerTimeTest` have a test for each cause.

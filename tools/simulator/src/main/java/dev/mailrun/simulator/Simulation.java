@@ -54,7 +54,6 @@ final class Simulation {
 
   private final List<Runnable> finalChecks = new ArrayList<>();
   private boolean audited;
-  private boolean permitsPostponementWithoutLag = true;
   private final List<SimulatedProcess> initialWorkerProcesses = new ArrayList<>();
   private Timeliness timeliness = Timeliness.withoutFaults();
 
@@ -145,28 +144,9 @@ final class Simulation {
     }
     Map<String, FinalState> finalStates = auditor.readFinalStates();
     boolean hasWitness = initialWorkerProcesses.stream().anyMatch(SimulatedProcess::isAlive);
-    timeliness = timeliness.withMaxPostponement(getMaxPostponement());
     new HistoryChecker(history, finalStates, hasWitness ? timeliness.withWitness() : timeliness)
         .check();
     return finalStates;
-  }
-
-  /** Makes the audit reject every postponement in a seed in which cluster time may not lag. */
-  void forbidPostponementWithoutLag() {
-    permitsPostponementWithoutLag = false;
-  }
-
-  /**
-   * Returns the allowed lag. If that is zero, it returns the time for which nodes were suspended,
-   * because nodes can take such a suspension for a lag too, which is a known issue.
-   */
-  private Duration getMaxPostponement() {
-    if (!getMaxClockLag().isZero() || !permitsPostponementWithoutLag) {
-      return getMaxClockLag();
-    }
-    return cluster.getNodes().stream()
-        .map(node -> node.getMachine().getClock().getSuspendedTime())
-        .reduce(Duration.ZERO, Duration::plus);
   }
 
   void waitUntilReplicasConverge() {

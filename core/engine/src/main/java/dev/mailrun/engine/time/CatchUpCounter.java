@@ -20,7 +20,7 @@ public class CatchUpCounter {
    * A smaller reduction of the gap is jitter. Timeouts that start during a possible lag are longer
    * by this amount, since it is not counted.
    */
-  static final long TOLERANCE_MILLIS = 50;
+  public static final long TOLERANCE_MILLIS = 50;
 
   /** A monotonic clock gains less than 1 in this. */
   private static final long DRIFT_DIVISOR = 2_000;
@@ -28,12 +28,14 @@ public class CatchUpCounter {
   private long gapMillis;
   protected long totalMillis;
   private long pendingMillis;
+  private long stallMillis;
   private List<MachineUptime> uptimes;
 
   public CatchUpCounter(CatchUpState state) {
     this.gapMillis = state.getGapMs();
     this.totalMillis = state.getTotalMs();
     this.pendingMillis = state.getPendingMs();
+    this.stallMillis = state.getStallMs();
     this.uptimes = state.getUptimesList();
   }
 
@@ -42,6 +44,7 @@ public class CatchUpCounter {
         .setGapMs(gapMillis)
         .setTotalMs(totalMillis)
         .setPendingMs(pendingMillis)
+        .setStallMs(stallMillis)
         .addAllUptimes(uptimes)
         .build();
   }
@@ -63,14 +66,16 @@ public class CatchUpCounter {
     if (!isLagPossible() && possibleLagMillis <= TOLERANCE_MILLIS) {
       return;
     }
+    long widthMillis = newGapMillis - possibleLagMillis;
+    long netAdvanceMillis = subtractStall(advanceMillis, measuredMillis, widthMillis);
     long reductionMillis = gapMillis - newGapMillis;
     long jumpMillis =
         batch.hasElapsedMs()
-            ? Math.max(pendingMillis + advanceMillis - measuredMillis, 0)
-            : TOLERANCE_MILLIS + advanceMillis;
+            ? Math.max(pendingMillis + netAdvanceMillis - measuredMillis, 0)
+            : TOLERANCE_MILLIS + netAdvanceMillis;
     // A restarted leader cannot tell its outage from a catch-up. Only an unchanged gap excludes
     // one. Its slow first round trips widen both its interval and its range of the wall clocks.
-    long jitterMillis = TOLERANCE_MILLIS + 2 * (newGapMillis - possibleLagMillis);
+    long jitterMillis = TOLERANCE_MILLIS + 2 * widthMillis;
     boolean hasGapChanged = isLagPossible() && Math.abs(reductionMillis) > jitterMillis;
     boolean countsWholeJump =
         (batch.getElapsedIsComplete() || (batch.hasElapsedMs() && hasGapChanged))
@@ -85,6 +90,19 @@ public class CatchUpCounter {
       pendingMillis = batch.hasElapsedMs() ? Math.max(catchUpMillis, 0) : 0;
       gapMillis = Math.max(gapMillis, newGapMillis);
     }
+    if (!isLagPossible()) {
+      stallMillis = 0;
+    }
+  }
+
+  /**
+   * Returns {@code advanceMillis} without the part that only makes up for a stall. Log time stalls
+   * while the interval widens and jumps when it narrows, which together shorten no timeout.
+   */
+  protected long subtractStall(long advanceMillis, long measuredMillis, long widthMillis) {
+    long recoveredMillis = Math.min(advanceMillis - measuredMillis, stallMillis);
+    stallMillis = Math.min(stallMillis - recoveredMillis, widthMillis);
+    return advanceMillis - Math.max(recoveredMillis, 0);
   }
 
   /**
@@ -113,7 +131,9 @@ public class CatchUpCounter {
       if (current.getNodeId() == previous.getNodeId()
           && current.getBootId() == previous.getBootId()
           && current.getWorkerInstanceId() == previous.getWorkerInstanceId()) {
-        return Math.max(current.getMinMs() - previous.getMaxMs(), 0);
+        // The age of a reading that may precede the previous entry could include a suspension.
+        long untilReadingMillis = current.getMinMs() - previous.getMaxMs();
+        return untilReadingMillis < 0 ? 0 : untilReadingMillis + current.getAgeMs();
       }
     }
     return 0;

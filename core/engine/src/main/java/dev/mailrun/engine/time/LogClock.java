@@ -30,6 +30,12 @@ public class LogClock implements PartitionClock {
    */
   static final long COUNTING_ERROR_MILLIS = 10;
 
+  /**
+   * A running worker ends a lag of over 100 ms, less the delay of its frames. What it leaves is
+   * part of the deadline in full, so that its end postpones no timeout.
+   */
+  static final long MAX_INCLUDED_LAG_MILLIS = 200;
+
   protected final RewindState rewinds;
   private final CatchUpState catchUp;
   private final long now;
@@ -137,19 +143,30 @@ public class LogClock implements PartitionClock {
       wait.setDeadline(Math.min(now, maxDeadline));
       return;
     }
-    long marginMillis =
-        Math.min(possibleLagMillis, CatchUpCounter.TOLERANCE_MILLIS + getCountingErrorMillis());
+    long marginMillis = getMarginMillis();
     long deadline = Millis.addSaturated(latest + marginMillis, wait.getTimeoutMs());
     wait.setDeadline(Math.min(deadline, maxDeadline));
     long lagMillis = getMaxCatchUpMillis();
     if (lagMillis > marginMillis && deadline < maxDeadline) {
       wait.setPossibleLagMs(Math.min(lagMillis - marginMillis, maxDeadline - deadline))
-          .setTotalCatchUpMs(catchUp.getTotalMs() + getCountingErrorMillis());
+          .setTotalCatchUpMs(catchUp.getTotalMs() + getIncludedCatchUpMillis());
     }
   }
 
-  protected long getCountingErrorMillis() {
-    return COUNTING_ERROR_MILLIS;
+  /** Returns the part of the possible lag that a relative deadline includes. */
+  protected long getMarginMillis() {
+    return possibleLagMillis <= MAX_INCLUDED_LAG_MILLIS
+        ? possibleLagMillis
+        : CatchUpCounter.TOLERANCE_MILLIS + COUNTING_ERROR_MILLIS;
+  }
+
+  /**
+   * Returns how much counted catch-up a relative deadline already includes. It starts at {@code
+   * latest}, so a jump of log time up to there shortens nothing. The counter omits the stall
+   * itself.
+   */
+  protected long getIncludedCatchUpMillis() {
+    return latest - now - catchUp.getStallMs() + COUNTING_ERROR_MILLIS;
   }
 
   /** Returns how far log time may still catch up. */

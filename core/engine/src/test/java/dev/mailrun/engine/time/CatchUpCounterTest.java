@@ -69,6 +69,20 @@ class CatchUpCounterTest {
     assertThat(counter.getState().getTotalMs()).isEqualTo(80_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20600, 1", "19900, 1000"})
+  void ageOfAnUptimeCountsOnlyIfItWasReadAfterThePreviousEntry(
+      long uptimeMillis, long expectedMillis) {
+    var counter = new CatchUpCounter(CatchUpState.getDefaultInstance());
+    counter.recordEntry(createBatch(20_000).build(), 0, 3_000, 3_000);
+    CommandBatch.Builder batch = createBatch(uptimeMillis);
+    batch.getUptimesBuilder(0).setAgeMs(400);
+
+    counter.recordEntry(batch.build(), 1_000, 0, 0);
+
+    assertThat(counter.getState().getTotalMs()).isEqualTo(expectedMillis);
+  }
+
   private static CommandBatch.Builder createBatch(long uptimeMillis) {
     CommandBatch.Builder batch = CommandBatch.newBuilder().setElapsedMs(0);
     batch

@@ -14,6 +14,7 @@ import dev.mailrun.protocol.CommandBatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Waits that open while log time may lag by an hour. */
@@ -84,6 +85,48 @@ class CatchUpTest extends EngineTestBase {
     assertThat(run.describe().getOpenWait().getPostponedMs()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30, 1_000})
+  void onlyACatchUpBeyondTheIntervalPostponesTheTimeout(long excessMillis) {
+    partition.uncertaintyMillis = 900;
+    run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    partition.now += 900 + excessMillis;
+
+    beginMeasuredBatch(0, 0, 0);
+
+    assertThat(run.describe().getOpenWait().getPostponedMs())
+        .isEqualTo(Math.max(excessMillis - LogClock.COUNTING_ERROR_MILLIS, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, 0", "false, 0, 0", "true, 1000, 990", "false, 1000, 990"})
+  void recoveryFromAStallOfLogTimeIsNoCatchUp(
+      boolean opensBeforeStall, long catchUpMillis, long expectedMillis) {
+    if (opensBeforeStall) {
+      run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    }
+    beginMeasuredBatch(300, 300, LAG_MILLIS);
+    if (!opensBeforeStall) {
+      partition.uncertaintyMillis = 300;
+      run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    }
+    partition.now += 300 + catchUpMillis;
+
+    beginMeasuredBatch(0, 0, 0);
+
+    assertThat(run.describe().getOpenWait().getPostponedMs()).isEqualTo(expectedMillis);
+  }
+
+  @Test
+  void lagThatAWorkerDoesNotEndIsPartOfTheDeadline() {
+    partition.possibleLagMillis = 110;
+    run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+    catchUp(110);
+
+    assertThat(measureTimeout(() -> {})).isEqualTo(TIMEOUT_MILLIS);
+    assertThat(run.getLastWait().getPostponedMs()).isZero();
+  }
+
   @Test
   void workerCannotPostponeATimeout() {
     run.openWait(createWait("a").setTimeoutMs(500).setPostponedMs(LAG_MILLIS));
@@ -145,6 +188,17 @@ class CatchUpTest extends EngineTestBase {
     run.deliverNext();
 
     assertThat(receiver.listEvents()).hasSize(1);
+  }
+
+  private void beginMeasuredBatch(long elapsedMillis, long widthMillis, long lagMillis) {
+    partition.engine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(partition.now)
+            .setLatest(partition.now + widthMillis)
+            .setPossibleLagMs(lagMillis)
+            .setElapsedMs(elapsedMillis)
+            .setElapsedIsComplete(true)
+            .build());
   }
 
   private void catchUp(long millis) {

@@ -36,6 +36,11 @@ final class EarlierCatchUpCounter extends CatchUpCounter {
     }
   }
 
+  @Override
+  protected long subtractStall(long advanceMillis, long measuredMillis, long widthMillis) {
+    return advanceMillis;
+  }
+
   /**
    * The least among the workers counts: one that was suspended too may have opened a wait since.
    */

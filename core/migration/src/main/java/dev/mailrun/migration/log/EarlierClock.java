@@ -78,7 +78,12 @@ final class EarlierClock extends LogClock {
   }
 
   @Override
-  protected long getCountingErrorMillis() {
+  protected long getMarginMillis() {
+    return Math.min(possibleLagMillis, CatchUpCounter.TOLERANCE_MILLIS);
+  }
+
+  @Override
+  protected long getIncludedCatchUpMillis() {
     return 0;
   }
 

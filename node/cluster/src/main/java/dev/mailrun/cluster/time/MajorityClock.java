@@ -153,10 +153,16 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
         Math.ceilDiv(maxLag - coveredLag, NANOS_PER_MILLI));
   }
 
-  /** Wall clocks that stopped with their machines may later be set to the time of the witness. */
+  /**
+   * Wall clocks that stopped with their machines may later be set to the time of the witness. That
+   * time trails, so a tolerance is added. It grows with the lag from 0, because a stop that is
+   * shorter than the witness trails goes unnoticed anyway.
+   */
   private long computeWorkerLag(OffsetRange range, long now) {
     long lag = unconfirmedOffset - range.upper();
-    return now < witnessExpiryTime && lag > 0 ? lag + steadyClock.getWitnessTolerance(lag) : 0;
+    return now < witnessExpiryTime && lag > 0
+        ? lag + Math.min(lag, steadyClock.getWitnessTolerance(lag))
+        : 0;
   }
 
   @Override
@@ -219,7 +225,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     samples.forEach(
         (nodeId, sample) -> {
           if (sample.receiveTime() <= notBefore) {
-            bounds.add(sample.uptime().toMessage(nodeId, notAfter));
+            long ageMillis = (notBefore - sample.receiveTime()) / NANOS_PER_MILLI;
+            MachineUptime uptime = sample.uptime().toMessage(nodeId, notAfter);
+            bounds.add(uptime.toBuilder().setAgeMs(ageMillis).build());
           }
         });
     bounds.removeIf(uptime -> uptime.getBootId() == MachineClocks.UNKNOWN_BOOT_ID);

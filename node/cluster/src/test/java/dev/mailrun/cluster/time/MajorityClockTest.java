@@ -293,6 +293,23 @@ class MajorityClockTest {
   }
 
   @Test
+  void uptimeOfARunningPeerPlusItsAgeIsItsPresentUptime() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    Node node = cluster.getNode(0);
+    node.isolated = true;
+    cluster.advance(ofSeconds(1));
+
+    assertThat(node.clock.listUptimes(node.getNanoTime(), node.getNanoTime()))
+        .hasSize(3)
+        .allSatisfy(
+            uptime ->
+                assertThat(cluster.getNode(uptime.getNodeId()).getNanoTime() / 1_000_000)
+                    .isBetween(
+                        uptime.getMinMs() + uptime.getAgeMs(),
+                        uptime.getMinMs() + uptime.getAgeMs() + TIGHT_MILLIS));
+  }
+
+  @Test
   void driftDoesNotAccumulate() {
     var cluster = new ClockSimulation(3, 1);
     cluster.nodes.forEach(node -> node.driftPartsPerMillion = 450);

@@ -228,6 +228,19 @@ class WorkerTimeTest {
   }
 
   @Test
+  void witnessThatIsSlightlyAheadCausesOnlyASmallPossibleLag() {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    Node node = cluster.getNode(0);
+
+    node.receiveWorkerTime(ofMillis(50));
+    cluster.advance(ofMillis(200));
+
+    assertThat(node.clock.getInterval())
+        .isNotNull()
+        .satisfies(interval -> assertThat(interval.possibleLagMillis()).isBetween(50L, 100L));
+  }
+
+  @Test
   void witnessOutweighsAPeerWhoseClocksBothStopped() {
     ClockSimulation cluster = suspendBesidePeerWithSlowWallClock();
 

@@ -219,6 +219,9 @@ final class Proposer {
     if ((builder.hasElapsedMs() || builder.getPossibleLagMs() > 0)
         && policy.getStateMachineVersion() >= 3) {
       builder.addAllUptimes(context.time().listUptimes());
+      if (policy.getStateMachineVersion() < 4) {
+        builder.getUptimesBuilderList().forEach(uptime -> uptime.clearAgeMs());
+      }
     }
     if (hasNewEpoch()) {
       builder.setCorrectionEpoch(context.time().getEpoch());

@@ -169,6 +169,12 @@ public final class RunHistory {
 
   void recordPostponement(int index, long postponedMillis) {
     OperationRecord record = operations.get(index);
+    check(
+        postponedMillis <= (record.isRelativeWait() ? getMaxClockLag().toMillis() : 0),
+        "P7",
+        "the timeout of %s was postponed by %d ms",
+        record,
+        postponedMillis);
     record.postponedMillis = Math.max(record.postponedMillis, postponedMillis);
   }
 

@@ -9,34 +9,20 @@ import java.time.Duration;
  * @param maxTimeoutDelay how long after that, or after its deadline, a timeout may reach a handler
  * @param maxClockLag how long after a deadline an event may be sent and still win
  * @param hasWitness whether a worker ran throughout, so that no suspension excuses lateness
- * @param maxPostponement how much a catch-up may add to a relative timeout
  */
 public record Timeliness(
-    long healthyNanos,
-    Duration maxTimeoutDelay,
-    Duration maxClockLag,
-    boolean hasWitness,
-    Duration maxPostponement) {
+    long healthyNanos, Duration maxTimeoutDelay, Duration maxClockLag, boolean hasWitness) {
   public static Timeliness withoutFaults() {
     return new Timeliness(
-        0, Duration.ofMillis(250), Duration.ofMillis(10), /* hasWitness= */ false, Duration.ZERO);
+        0, Duration.ofMillis(250), Duration.ofMillis(10), /* hasWitness= */ false);
   }
 
   public static Timeliness afterFaults(long healthyNanos) {
     return new Timeliness(
-        healthyNanos,
-        Duration.ofSeconds(5),
-        Duration.ofSeconds(5),
-        /* hasWitness= */ false,
-        Duration.ZERO);
+        healthyNanos, Duration.ofSeconds(5), Duration.ofSeconds(5), /* hasWitness= */ false);
   }
 
   public Timeliness withWitness() {
-    return new Timeliness(
-        healthyNanos, maxTimeoutDelay, maxClockLag, /* hasWitness= */ true, maxPostponement);
-  }
-
-  public Timeliness withMaxPostponement(Duration limit) {
-    return new Timeliness(healthyNanos, maxTimeoutDelay, maxClockLag, hasWitness, limit);
+    return new Timeliness(healthyNanos, maxTimeoutDelay, maxClockLag, /* hasWitness= */ true);
   }
 }

@@ -51,13 +51,6 @@ final class WaitChecker {
       checkEntry(record, entry, outcome);
     }
     checkDeadline(record, wait.options());
-    run.check(
-        record.postponedMillis
-            <= (record.isRelativeWait() ? timeliness.maxPostponement().toMillis() : 0),
-        "P7",
-        "the timeout of %s was postponed by %d ms",
-        record,
-        record.postponedMillis);
     Predicate<MailboxEvent> matches = event -> wait.names().contains(event.getName());
     switch (outcome) {
       case Outcome.Events received -> {
@@ -147,8 +140,7 @@ final class WaitChecker {
       return;
     }
     long expiryMillis = entry.getDeadline() + entry.getPostponedMs();
-    long latestNanos =
-        Math.max(toEpochNanos(expiryMillis) - getUnexcusedNanos(record), timeliness.healthyNanos());
+    long latestNanos = Math.max(toEpochNanos(expiryMillis), timeliness.healthyNanos());
     long maxLagNanos = timeliness.maxClockLag().plus(getUnwitnessedLag()).toNanos();
     run.check(
         event.getAcceptedAt() < expiryMillis
@@ -158,12 +150,6 @@ final class WaitChecker {
         event.getSequence(),
         formatTime(mailbox.getInvokedNanos(event)),
         record);
-  }
-
-  /** Returns the part of a postponement that exceeds the allowed lag, and so counts as lateness. */
-  private long getUnexcusedNanos(OperationRecord record) {
-    return Math.max(
-        Duration.ofMillis(record.postponedMillis).minus(run.getMaxClockLag()).toNanos(), 0);
   }
 
   private Duration getUnwitnessedLag() {
@@ -204,9 +190,7 @@ final class WaitChecker {
           record,
           event.getSequence());
     }
-    long delayNanos =
-        record.observedNanos
-            - Math.max(dueNanos - getUnexcusedNanos(record), timeliness.healthyNanos());
+    long delayNanos = record.observedNanos - Math.max(dueNanos, timeliness.healthyNanos());
     run.check(
         record.deadlineMillis == null
             || delayNanos <= timeliness.maxTimeoutDelay().plus(getUnwitnessedLag()).toNanos(),

@@ -20,7 +20,6 @@ public final class MachineClock {
   private long bootId = 1;
   private int sleepCount;
   private long sleptNanos;
-  private Duration suspendedTime = Duration.ZERO;
   private long monotonicOriginNanos;
   private long wallErrorNanos;
   private double wallDrift;
@@ -73,7 +72,6 @@ public final class MachineClock {
   void skipSuspension(long durationNanos) {
     long skippedNanos = durationNanos + (long) ((double) durationNanos * monotonicDrift) - 2;
     monotonicOriginNanos -= skippedNanos;
-    suspendedTime = suspendedTime.plusNanos(durationNanos);
     sleptNanos += sleepCount > 0 ? skippedNanos : 0;
   }
 
@@ -82,10 +80,6 @@ public final class MachineClock {
     monotonicOriginNanos -= getMonotonicNanos() - bootReadingNanos;
     sleptNanos = 0;
     bootId++;
-  }
-
-  public Duration getSuspendedTime() {
-    return suspendedTime;
   }
 
   public boolean hasRebooted() {

@@ -136,16 +136,16 @@ class HistoryCheckerTest {
     replaceRun(WaitOptions.timeout(Duration.ofSeconds(1)));
     entry.setPostponedMs(100);
     timeOutAfter(Duration.ofMillis(1_100));
-    timeliness = timeliness.withMaxPostponement(Duration.ofMillis(100));
+    maxClockLag = Duration.ofMillis(100);
     checkHistory();
 
-    timeliness = timeliness.withMaxPostponement(Duration.ofMillis(99));
+    maxClockLag = Duration.ofMillis(99);
     assertViolation("P7", this::checkHistory);
   }
 
   @Test
   void rejectsPostponementOfAnAbsoluteDeadline() {
-    timeliness = timeliness.withMaxPostponement(Duration.ofSeconds(1));
+    maxClockLag = Duration.ofSeconds(1);
     entry.setPostponedMs(1);
     timeOutAfter(Duration.ofMillis(1_001));
     assertViolation("P7", this::checkHistory);
@@ -155,7 +155,7 @@ class HistoryCheckerTest {
   @ValueSource(booleans = {false, true})
   void postponementExcusesLatenessOnlyUpToTheAllowedLag(boolean receivesEvent) {
     maxClockLag = Duration.ofSeconds(6);
-    timeliness = timeliness.withWitness().withMaxPostponement(maxClockLag);
+    timeliness = timeliness.withWitness();
     replaceRun(WaitOptions.timeout(Duration.ofSeconds(1)));
     entry.setPostponedMs(6_000);
     if (receivesEvent) {
