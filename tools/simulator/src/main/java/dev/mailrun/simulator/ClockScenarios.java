@@ -171,6 +171,24 @@ final class ClockScenarios {
     simulation.heal();
   }
 
+  /** All nodes are suspended without a worker. Waits open during the lag, which a restart ends. */
+  static void runEndedLag(Simulation simulation) {
+    List<SimulatedNode> nodes = simulation.cluster.getNodes();
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::kill);
+    Duration suspension = Duration.ofMillis(simulation.random.nextInt(2_000, 5_000));
+    nodes.forEach(node -> simulation.faults.inject(FaultKind.SUSPEND_MACHINE, node, suspension));
+    simulation.scheduler.runFor(suspension);
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::start);
+    for (int runCount = 0; runCount < 10; runCount++) {
+      Duration timeout = Duration.ofMillis(simulation.random.nextInt(1_000, 10_000));
+      List<Operation> script = List.of(Operation.Wait.of("never", WaitOptions.timeout(timeout)));
+      simulation.clients.start(simulation.history.addRun(script), ScriptedWorkflow.NAME);
+    }
+    simulation.scheduler.runFor(Duration.ofSeconds(3));
+    restartWithWallError(simulation, Duration.ZERO);
+    simulation.heal();
+  }
+
   private static void setWallErrorDuringSuspension(
       Simulation simulation, SimulatedNode node, Duration duration, Duration wallError) {
     List<SimulatedProcess> processes = new ArrayList<>();

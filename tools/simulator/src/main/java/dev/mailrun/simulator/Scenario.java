@@ -44,6 +44,7 @@ enum Scenario {
   SLOW_RESTART(ClockScenarios::runSlowRestart),
   SUSPENDED_SURVIVOR(ClockScenarios::runSuspendedSurvivor),
   STOPPED_CLOCKS(ClockScenarios::runStoppedClocks),
+  ENDED_LAG(ClockScenarios::runEndedLag),
   LOST_MAJORITY(LostMajorityScenario::run, ClusterShape::drawMedium),
   MISSED_SPLIT(RecoveryScenarios::recoverAfterMissedSplit, ClusterShape::drawMedium),
   PARTIAL_REPAIR(RecoveryScenarios::recoverAfterPartialRepair, ClusterShape::drawMedium),
@@ -99,6 +100,7 @@ enum Scenario {
                   .flatMap(List::stream),
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
+                  .filter(scenario -> scenario != ENDED_LAG)
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(
                       scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)

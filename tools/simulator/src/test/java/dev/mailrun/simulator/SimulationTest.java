@@ -32,6 +32,7 @@ class SimulationTest {
     runSeeds(_ -> Scenario.FORK_FROM_LEARNER, 24);
     // Few seeds of the rotation have a short suspension beside rebooted nodes.
     runSeeds(_ -> Scenario.SUSPENDED_SURVIVOR, 24);
+    runSeeds(_ -> Scenario.ENDED_LAG, 5);
     runSeeds(_ -> Scenario.DEPARTING_BUILDS, 5);
     runSeeds(_ -> Scenario.ADDED_CATCH, 5);
     runSeeds(_ -> Scenario.PURGED_RECEIVER, 12);
