@@ -28,6 +28,9 @@ Each has a test in `ClassShapeTest`.
 | Null in a nullable value class of a primitive parked the run | The JSON type was the primitive |
 | A generic value class at the root held a map | Its type arguments were ignored |
 | A Kotlin class with `isRefunded` and `refunded` parked the run | Jackson linked both to one JavaBean name |
+| With both `order_id` and `orderId`, the later key won under Jackson 3's `@JsonNaming` | The Java name is an alias. A parser wrapper now refuses the second key, only in classes for which the codec adds an alias. `@JsonAlias` is exempt, because 0.3.0 accepted both names |
+| A property of a generic value class held a map or an `Integer` | The JVM's signature lacks the type argument, so it is read from Kotlin's metadata. A type parameter or an array there is refused. Refusing every such class would have broken `Validated<String>` |
+| A `JsonNullable` of a map from a client of 0.3.0 had the keys `value` and `present` | The two forms cannot be told apart, so an object that can be either is an error. A map with exactly that form cannot be sent |
 
 ## Not fixed
 
@@ -35,9 +38,6 @@ All but the last have a test that is expected to fail.
 
 | Symptom | Why it remains |
 |---|---|
-| An unread event from a client of 0.3.0 passes through a Jackson 3 deserializer or converter that its sender ignored: 1200 became 120000 | An event does not record its sender's rules. The same causes the 13 errors, mostly for value classes in collections and `Duration` |
-| A `JsonNullable` of a map from a client of 0.3.0 has the keys `value` and `present` | The two forms cannot be told apart |
-| With both `order_id` and `orderId`, the later key wins under Jackson 3's `@JsonNaming` | The Java name is an alias |
-| A property of a generic value class holds a map or an `Integer` | The JVM's signature lacks the type argument |
+| An unread event from a client of 0.3.0 passes through a Jackson 3 deserializer or converter that its sender ignored: 1200 became 120000 | An event does not record its sender's rules. The same causes the 13 errors, mostly for value classes in collections and `Duration`. The run's first release is no substitute, because clients of both releases send to old and new runs |
 | Lombok's lazy getter, a Kotlin `List` by delegation, and a list element that wraps null park the run | No small fix |
 | A Kotlin `Regex` as a step result parks an open run of 0.3.0 | Its cache `_options` counts as a change. A new run accepts it |

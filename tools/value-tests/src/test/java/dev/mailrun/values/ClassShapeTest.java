@@ -23,7 +23,9 @@ import lombok.Value;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openapitools.jackson.nullable.JsonNullable;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.util.StdConverter;
 
@@ -136,21 +138,58 @@ final class ClassShapeTest {
 
   record Metadata(JsonNullable<Map<String, Object>> entries) {}
 
-  @Test
-  @ExpectedToFail("The object that 0.3.0 writes is also a valid content")
-  void jsonNullableMapFromAClientOfRelease3KeepsItsContent() throws IOException {
-    var metadata = new Metadata(JsonNullable.of(Map.of("channel", "app")));
+  record Extension(JsonNullable<Object> content) {}
 
-    assertThat(Json.decodeText(encodeAsRelease3(metadata), Metadata.class)).isEqualTo(metadata);
+  @Test
+  void ambiguousJsonNullableFromAClientOfRelease3IsRefused() throws IOException {
+    Map<Object, String> fieldsByValue =
+        Map.of(
+            new Metadata(JsonNullable.of(Map.of("channel", "app"))), "field /entries",
+            new Metadata(JsonNullable.undefined()), "field /entries",
+            new Extension(JsonNullable.of(5)), "field /content",
+            new Update(JsonNullable.undefined()), "field /attendance");
+
+    for (Map.Entry<Object, String> entry : fieldsByValue.entrySet()) {
+      String json = encodeAsRelease3(entry.getKey());
+      assertThatThrownBy(() -> Json.decodeText(json, entry.getKey().getClass()))
+          .isInstanceOf(PayloadDecodeException.class)
+          .hasMessageContainingAll(entry.getValue(), "ambiguous");
+    }
   }
 
   @Test
-  @ExpectedToFail("The Java name is an alias, and the last key of a property wins")
+  void jsonNullableMapKeepsEntriesThatRelease3CannotHaveWritten() {
+    for (Map<String, Object> entries :
+        List.<Map<String, Object>>of(
+            Map.of("value", 5, "present", true),
+            Map.of("ratio", 0.1, "exact", new BigDecimal("46.9480000000000000011")))) {
+      var metadata = new Metadata(JsonNullable.of(entries));
+
+      assertThat(Json.decodeText(Json.encodeText(metadata), Metadata.class)).isEqualTo(metadata);
+    }
+  }
+
+  @Test
   void declaredNameIsNotOverriddenByTheJavaName() {
     String json = "{\"charge_id\":\"a\",\"chargeId\":\"b\",\"card_brand\":\"dinersClub\"}";
+    String beanJson = "{\"firstName\":\"a\",\"unknown\":{\"items\":[]},\"first-name\":\"b\"}";
 
     assertThatThrownBy(() -> Json.decodeText(json, Jackson3Samples.Charge.class))
-        .isInstanceOf(PayloadDecodeException.class);
+        .isInstanceOf(PayloadDecodeException.class)
+        .hasMessageContainingAll("field /charge_id", "chargeId");
+    assertThatThrownBy(() -> Json.decodeText(beanJson, Jackson3Samples.Contact.class))
+        .hasMessageContainingAll("field /first-name", "firstName");
+  }
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  record Order(Map<String, String> labels, String orderId) {}
+
+  @Test
+  void keyOfANestedObjectIsNoAlias() {
+    String json = "{\"labels\":{\"orderId\":\"b\"},\"order_id\":\"a\"}";
+
+    assertThat(Json.decodeText(json, Order.class))
+        .isEqualTo(new Order(Map.of("orderId", "b"), "a"));
   }
 
   @Test
@@ -162,10 +201,32 @@ final class ClassShapeTest {
   }
 
   @Test
-  @ExpectedToFail("The wrapped value is decoded without the type argument, as a map")
   void genericValueClassOfAPropertyHoldsItsTypeArgument() {
     assertThat(Json.decodeText("{\"weight\":{\"grams\":5}}", Parcel.class).toString())
         .contains("Weight(grams=5)");
+  }
+
+  @Test
+  void typeArgumentsOfValueClassesAreResolvedInEveryPosition() {
+    String json =
+        """
+        {"cents":1,"result":{"grams":5},"nested":2,"batch":[3],"totals":{"1":[4]},
+         "names":{"5":"a"},"fee":6}
+        """;
+
+    GenericValues values = Json.decodeText(json, GenericValues.class);
+
+    assertThat(values.sumNumbers()).isEqualTo(21);
+    assertThat(values.toString()).contains("Success(Weight(grams=5))");
+    assertThat(Json.decodeText(Json.encodeText(values), GenericValues.class)).isEqualTo(values);
+  }
+
+  @Test
+  void typeParameterOfAValueClassIsRefusedOnlyIfItsJsonDependsOnIt() {
+    assertThatThrownBy(() -> Json.decodeText("{\"content\":5}", ValidatedHolder.class))
+        .hasMessageContaining("type arguments of its property content");
+    assertThat(Json.decodeText("{\"id\":5}", TypedIdHolder.class))
+        .hasToString("TypedIdHolder(id=TypedId(id=5))");
   }
 
   @Test

@@ -42,6 +42,35 @@ data class Refund(val isRefunded: Boolean, val refunded: Long)
 
 data class Parcel(val weight: Validated<Weight>)
 
+@JvmInline value class ValidatedCents(val cents: Validated<Long>)
+
+@JvmInline value class Batch<T>(val items: List<T>)
+
+@JvmInline value class TypedId<T>(val id: Long)
+
+data class GenericValues(
+  val cents: Validated<Long>,
+  val result: Result<Weight>,
+  val nested: ValidatedCents,
+  val batch: Batch<Long>,
+  val totals: Validated<Map<Int, List<Long>>>,
+  val names: Map<Validated<Long>, String>,
+) {
+  var fee = Validated(0L)
+
+  fun sumNumbers(): Long =
+    cents.value +
+      nested.cents.value +
+      batch.items.sum() +
+      totals.value.getValue(1).sum() +
+      names.keys.single().value +
+      fee.value
+}
+
+data class ValidatedHolder<T>(val content: Validated<T>)
+
+data class TypedIdHolder<T>(val id: TypedId<T>)
+
 data class Names(val items: List<String>) : List<String> by items
 
 @JvmInline value class OptionalText(val text: String?)

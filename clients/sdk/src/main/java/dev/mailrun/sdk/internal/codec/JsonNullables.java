@@ -193,7 +193,7 @@ final class JsonNullables {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      if (!acceptsFieldForm || !parser.isExpectedStartObjectToken()) {
+      if (!parser.isExpectedStartObjectToken()) {
         return readContent(parser, context);
       }
       // The clients of 0.3.0 write the fields, as in {"value": 5, "present": true}.
@@ -215,15 +215,36 @@ final class JsonNullables {
       }
       TokenBuffer content = object;
       if (value != null && presence != null && presence.isBoolean() && !hasOtherKey) {
-        if (presence == JsonToken.VALUE_FALSE) {
+        if (!acceptsFieldForm) {
+          refuseFieldForm(context, value.firstToken(), presence == JsonToken.VALUE_TRUE);
+        } else if (presence == JsonToken.VALUE_FALSE) {
           return getAbsentValue(context);
+        } else {
+          content = value;
         }
-        content = value;
       }
       try (JsonParser buffered = content.asParserOnFirstToken()) {
         return buffered.hasToken(JsonToken.VALUE_NULL)
             ? getNullValue(context)
             : readContent(buffered, context);
+      }
+    }
+
+    /** Throws if 0.3.0 can have written an object that is also a valid content. */
+    private void refuseFieldForm(
+        DeserializationContext context, JsonToken valueToken, boolean isPresent)
+        throws JsonMappingException {
+      JavaType contentType = type.containedTypeOrUnknown(0);
+      boolean mayBeContent =
+          valueToken == JsonToken.START_OBJECT
+              || contentType.isJavaLangObject()
+              || contentType.isTypeOrSubTypeOf(Iterable.class)
+              || contentDeserializer instanceof TypeWrappedDeserializer;
+      if (valueToken == JsonToken.VALUE_NULL || (isPresent && mayBeContent)) {
+        context.reportInputMismatch(
+            type,
+            "an object with the keys value and present is ambiguous: it is either the content of"
+                + " the JsonNullable, or the JsonNullable as a client of 0.3.0 writes it");
       }
     }
 

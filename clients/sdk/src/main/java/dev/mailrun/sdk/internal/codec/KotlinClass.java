@@ -32,12 +32,15 @@ record KotlinClass(
    * @param isMarkedNullable whether the declaration has a question mark
    * @param jvmClass null for the types of Kotlin that the compiler maps to others
    * @param lastArgument the type of the values of a container
+   * @param className as in {@code kotlin/Long}. It is null for a type parameter
    */
   record DeclaredType(
       boolean isNullable,
       boolean isMarkedNullable,
       @Nullable Class<?> jvmClass,
-      @Nullable DeclaredType lastArgument) {
+      @Nullable DeclaredType lastArgument,
+      @Nullable String className,
+      List<DeclaredType> arguments) {
     boolean admitsValue(@Nullable Object value) {
       if (value == null || lastArgument == null) {
         return value != null || isNullable;

@@ -201,9 +201,15 @@ final class KotlinIntrospector extends NopAnnotationIntrospector
     if (valueClass == null) {
       return null;
     }
-    return annotated instanceof AnnotatedClass
-        ? valueClass.createReadConverter(annotated.getType())
-        : valueClass.createUnboxingConverter(getValueType(annotated));
+    if (!(annotated instanceof AnnotatedMember member)) {
+      return valueClass.createReadConverter(annotated.getType());
+    }
+    JavaType declaredType =
+        valueClass.resolveType(
+            Objects.requireNonNull(findDeclaredType(member)),
+            member.getDeclaringClass(),
+            ForeignNames.findJavaName(member));
+    return valueClass.createUnboxingConverter(declaredType, getValueType(member));
   }
 
   @Override
@@ -217,7 +223,7 @@ final class KotlinIntrospector extends NopAnnotationIntrospector
   public @Nullable Object findKeyDeserializer(Annotated annotated) {
     KotlinValueClass valueClass =
         annotated instanceof AnnotatedClass ? findValueClass(annotated) : null;
-    return valueClass == null ? null : valueClass.createKeyDeserializer();
+    return valueClass == null ? null : valueClass.createKeyDeserializer(annotated.getType());
   }
 
   private static boolean hasJsonValue(AnnotatedClass type) {

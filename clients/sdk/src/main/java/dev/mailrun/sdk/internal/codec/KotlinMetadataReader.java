@@ -11,7 +11,6 @@ import kotlin.metadata.KmClassifier;
 import kotlin.metadata.KmConstructor;
 import kotlin.metadata.KmProperty;
 import kotlin.metadata.KmType;
-import kotlin.metadata.KmTypeProjection;
 import kotlin.metadata.jvm.JvmExtensionsKt;
 import kotlin.metadata.jvm.JvmMemberSignature;
 import kotlin.metadata.jvm.JvmMethodSignature;
@@ -115,19 +114,27 @@ final class KotlinMetadataReader {
     }
   }
 
+  /** A null {@code source} is a star projection. */
   private KotlinClass.DeclaredType convertType(@Nullable KmType source) {
-    if (source == null
-        || source.getFlexibleTypeUpperBound() != null
-        || !(source.getClassifier() instanceof KmClassifier.Class classifier)) {
-      return new KotlinClass.DeclaredType(
-          true, source != null && Attributes.isNullable(source), null, null);
+    if (source == null) {
+      return new KotlinClass.DeclaredType(true, false, null, null, "kotlin/Any", List.of());
     }
-    List<KmTypeProjection> typeArguments = source.getArguments();
-    return new KotlinClass.DeclaredType(
-        Attributes.isNullable(source),
-        Attributes.isNullable(source),
-        loadClass(classifier.getName()),
-        typeArguments.isEmpty() ? null : convertType(typeArguments.getLast().getType()));
+    boolean isNullable = Attributes.isNullable(source);
+    if (!(source.getClassifier() instanceof KmClassifier.Class classifier)) {
+      return new KotlinClass.DeclaredType(true, isNullable, null, null, null, List.of());
+    }
+    String name = classifier.getName();
+    List<KotlinClass.DeclaredType> arguments =
+        source.getArguments().stream().map(argument -> convertType(argument.getType())).toList();
+    return source.getFlexibleTypeUpperBound() != null
+        ? new KotlinClass.DeclaredType(true, isNullable, null, null, name, arguments)
+        : new KotlinClass.DeclaredType(
+            isNullable,
+            isNullable,
+            loadClass(name),
+            arguments.isEmpty() ? null : arguments.getLast(),
+            name,
+            arguments);
   }
 
   /** Converts a name such as {@code shop/Order.Line}. A local class has a leading period. */

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Arrays;
@@ -110,8 +112,40 @@ final class KotlinValueClass {
     return new FunctionConverter(unboxedType, type, this::box);
   }
 
-  Converter<Object, Object> createUnboxingConverter(Type unboxedType) {
-    return new FunctionConverter(type, unboxedType, this::unbox);
+  /** {@code declaredType} is this class with its type arguments. */
+  Converter<Object, Object> createUnboxingConverter(JavaType declaredType, Type unboxedType) {
+    return new FunctionConverter(declaredType, unboxedType, this::unbox);
+  }
+
+  /**
+   * Returns this class with the type arguments that its JSON depends on, as the property {@code
+   * name} of {@code owner} declares them.
+   */
+  JavaType resolveType(KotlinClass.DeclaredType declared, Class<?> owner, String name) {
+    if (!hasTypeVariable(getJsonType())) {
+      return TypeFactory.defaultInstance().constructType(type);
+    }
+    JavaType resolved = KotlinTypes.findJavaType(declared);
+    if (resolved == null) {
+      throw new UnsupportedClassException(
+          owner,
+          "the type arguments of its property "
+              + name
+              + " are unknown at run time. Declare it without the value class "
+              + type.getName());
+    }
+    return resolved;
+  }
+
+  private static boolean hasTypeVariable(Type type) {
+    return switch (type) {
+      case Class<?> unused -> false;
+      case ParameterizedType generic ->
+          Arrays.stream(generic.getActualTypeArguments())
+              .anyMatch(KotlinValueClass::hasTypeVariable);
+      case WildcardType wildcard -> hasTypeVariable(wildcard.getUpperBounds()[0]);
+      default -> true;
+    };
   }
 
   /** Converts an instance to what its JSON shows. */
@@ -121,9 +155,17 @@ final class KotlinValueClass {
 
   /** {@code declaredType} is this class with its type arguments. */
   Converter<Object, Object> createReadConverter(JavaType declaredType) {
-    JavaType jsonType =
-        TypeFactory.defaultInstance().resolveMemberType(getJsonType(), declaredType.getBindings());
-    return new FunctionConverter(jsonType, type, this::fromJsonValue);
+    return new FunctionConverter(resolveJsonType(declaredType), type, this::fromJsonValue);
+  }
+
+  private JavaType resolveJsonType(JavaType declaredType) {
+    if (wrappedClass == null) {
+      return TypeFactory.defaultInstance()
+          .resolveMemberType(getJsonType(), declaredType.getBindings());
+    }
+    KotlinClass.Property property = Objects.requireNonNull(KotlinClasses.findProperty(field));
+    return wrappedClass.resolveJsonType(
+        wrappedClass.resolveType(property.type(), type, property.name()));
   }
 
   JsonSerializer<Object> createKeySerializer() {
@@ -137,11 +179,11 @@ final class KotlinValueClass {
     };
   }
 
-  KeyDeserializer createKeyDeserializer() {
+  KeyDeserializer createKeyDeserializer(JavaType declaredType) {
+    JavaType keyType = resolveJsonType(declaredType);
     return new KeyDeserializer() {
       @Override
       public Object deserializeKey(String key, DeserializationContext context) throws IOException {
-        JavaType keyType = context.getTypeFactory().constructType(getJsonType());
         return fromJsonValue(
             context.findKeyDeserializer(keyType, null).deserializeKey(key, context));
       }
@@ -158,6 +200,10 @@ final class KotlinValueClass {
     }
     if (wrappedClass != null) {
       return wrappedClass.getJsonType();
+    }
+    if (type.getName().equals("kotlin.Result")) {
+      // Its field is declared as Any.
+      return type.getTypeParameters()[0];
     }
     // A nullable property or element admits null, which the deserializer of a primitive refuses.
     return field.getType().isPrimitive()

@@ -128,6 +128,7 @@ public final class StrictJson {
       context.addValueInstantiators(new ConstructorlessInstantiators());
       context.addAbstractTypeResolver(new SetTypeResolver());
       // Later modifiers are applied first.
+      context.addBeanDeserializerModifier(new AliasConflicts());
       context.addBeanDeserializerModifier(new JsonNullables.DeserializerModifier());
       context.addBeanDeserializerModifier(new Constants());
       context.addBeanDeserializerModifier(new ValueShapes.DeserializerModifier());
