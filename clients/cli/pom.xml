@@ -166,7 +166,8 @@
           <!-- These tests start clusters, so each JVM gets eight cores. -->
           <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
-            <forkNumber>${surefire.forkNumber}</forkNumber>
+            <!-- Without the sign, Maven evaluates the value to null, and all JVMs share their ports. -->
+            <forkNumber>+${surefire.forkNumber}</forkNumber>
           </systemPropertyVariables>
         </configuration>
         <executions>
