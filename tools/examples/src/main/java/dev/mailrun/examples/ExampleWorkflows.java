@@ -12,6 +12,9 @@ public final class ExampleWorkflows {
       WorkflowDefinition.of(
           WaitSequenceWorkflow.NAME, WaitSequenceWorkflow.Input.class, new WaitSequenceWorkflow());
 
+  public static final WorkflowDefinition<ScriptWorkflow.Input> SCRIPT =
+      WorkflowDefinition.of(ScriptWorkflow.NAME, ScriptWorkflow.Input.class, new ScriptWorkflow());
+
   /** Scans that arrive after the delivery are of no interest, so they are not dead letters. */
   public static final WorkflowDefinition<TrackingResult> TRACKING =
       WorkflowDefinition.of(TrackingWorkflow.NAME, TrackingResult.class, new TrackingWorkflow())
@@ -30,7 +33,7 @@ public final class ExampleWorkflows {
           (context, input) -> JourneyWorkflow.runPlainLoop(context));
 
   public static final List<WorkflowDefinition<?>> ALL =
-      List.of(SHIPMENT, WAIT_SEQUENCE, TRACKING, JOURNEY, PLAIN_JOURNEY);
+      List.of(SHIPMENT, WAIT_SEQUENCE, SCRIPT, TRACKING, JOURNEY, PLAIN_JOURNEY);
 
   private ExampleWorkflows() {}
 }

@@ -1,0 +1,101 @@
+package dev.mailrun.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.WaitOptions;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One element of the input of {@link ScriptWorkflow}. The field {@code op} selects its type. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
+@JsonSubTypes({
+  @JsonSubTypes.Type(name = "wait", value = ScriptOperation.Wait.class),
+  @JsonSubTypes.Type(name = "step", value = ScriptOperation.Step.class),
+  @JsonSubTypes.Type(name = "startChild", value = ScriptOperation.StartChild.class),
+})
+public sealed interface ScriptOperation {
+  /** Returns the operation's entry in the results. */
+  ObjectNode execute(WorkflowContext context);
+
+  private static ObjectNode createResult() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+
+  /** Waits for one event. A payload that is not JSON appears in the result as a string. */
+  record Wait(String name, @Nullable Long timeoutMs, @Nullable Boolean closeOnTimeout)
+      implements ScriptOperation {
+    private static final ObjectReader JSON_READER =
+        JacksonCodec.createMapperBuilder().build().readerFor(JsonNode.class);
+
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      var options =
+          new WaitOptions(
+              timeoutMs == null ? null : Duration.ofMillis(timeoutMs),
+              null,
+              Boolean.TRUE.equals(closeOnTimeout));
+      if (!(context.waitFor(EventKey.of(name, byte[].class), options)
+          instanceof Received<byte[]> event)) {
+        return createResult().put("type", "timeout");
+      }
+      return createResult()
+          .put("type", "event")
+          .put("sequence", event.sequence())
+          .set("payload", parsePayload(event.payload()));
+    }
+
+    /** {@link Received#payloadAs} would make a dead letter of a payload that is not JSON. */
+    private static JsonNode parsePayload(byte[] payload) {
+      try {
+        return JSON_READER.readValue(payload);
+      } catch (IOException e) {
+        return TextNode.valueOf(new String(payload, UTF_8));
+      }
+    }
+  }
+
+  /** Executes a step, which fails for good before the wall time {@code failUntil}. */
+  record Step(String name, @Nullable Long failUntil) implements ScriptOperation {
+    record Result(String idempotencyKey, long startedAt) {}
+
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      Result result =
+          context.step(
+              name,
+              Result.class,
+              step -> {
+                long startedAt = System.currentTimeMillis();
+                if (failUntil != null && startedAt < failUntil) {
+                  throw new TerminalException("The step started before failUntil " + failUntil);
+                }
+                return new Result(step.idempotencyKey(), startedAt);
+              });
+      return createResult()
+          .put("idempotencyKey", result.idempotencyKey())
+          .put("startedAt", result.startedAt());
+    }
+  }
+
+  /** Starts another script as a child, and does not wait for it. */
+  record StartChild(String runId, ScriptWorkflow.@Nullable Input input) implements ScriptOperation {
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      context.startChild(runId, ScriptWorkflow.NAME, input, ScriptWorkflow.Result.class);
+      return createResult();
+    }
+  }
+}
