@@ -118,11 +118,24 @@ the stop is now covered only in part. The error stays below that trailing time, 
 | Put every possible lag into the deadline | One clock that is a day fast, beside a dead node, delays each timeout by a day. |
 | End a wait's claim to a postponement at the first entry without a lag | A new leader may not know of the lag yet. |
 
-## What remains
+## A reboot of all machines during a possible lag
 
 One wall clock is 3 s fast, a node is down, a wait opens, and all machines lose power (`reconfiguration` 1450, 100 ms). No uptime
-measures the outage, and the log is the same as after a real lag that the restart ended. The timeout is postponed by the unmeasured time, up to
-the lag, since it would otherwise be early in that other history. The simulator rejects such a seed. Two things would narrow the case and are not built:
-the uptimes of workers, as in version 3, and ignoring a jump that is too short to reach any wall clock's time.
+measures the outage, and the log was the same as after a real lag that the restart ended. The timeout was postponed by the unmeasured time,
+and an event could win after the deadline although only a minority of clocks was wrong.
+
+| Option | Result |
+|---|---|
+| Refuse matching sends in the doubtful period | Not built. A retryable refusal from the state machine lets a later pipelined send overtake the refused one. After a real lag it would also turn away payments that are in time. |
+| Stamp the event in the wait's lagging time | Not built. It hides the late win instead of preventing it. |
+| Ignore a jump that is too short to reach the fast clock | Not built. Real outages are longer than most clock errors. |
+| The uptimes of workers | Not built. Workers lose power too. |
+| **Entries say whether a matching wall clock disputes the lag. An unmeasured jump after such an entry is an outage** | 5,000 of 5,000 seeds of `reconfiguration` pass, against about 1 failure in 1,200 before |
+
+I had treated the two histories as equally entitled. They are not. One fast clock is a fault that the promises cover. The real lag needs a machine
+whose two clocks both stopped, which they exclude. A measured catch-up still counts, so that case is early only if all machines also reboot first.
+A postponement now needs a real suspension, where it is right in true time, or a wrong majority of clocks.
+
+## What remains
 
 Both clocks of a majority of a partition's voters can stop together with the worker's, and `currentTime()` lags with cluster time.

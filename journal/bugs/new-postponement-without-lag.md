@@ -2,7 +2,7 @@
 
 Found by a reviewer, a model, at 406361c6.
 
-Status: fixed, except after a reboot of all machines during a possible lag. See [the causes](../confirmed-deadlines.md#postponements-without-a-lag).
+Status: fixed. See [the causes](../confirmed-deadlines.md#postponements-without-a-lag).
 
 ## Promise
 

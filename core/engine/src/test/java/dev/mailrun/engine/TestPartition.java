@@ -53,6 +53,7 @@ public final class TestPartition {
   public long now = START_TIME;
   public long uncertaintyMillis;
   public long possibleLagMillis;
+  public boolean isLagDisputed;
   public long correctionEpoch;
   public long timeEpoch;
   public long timeCorrectionMillis;
@@ -123,6 +124,7 @@ public final class TestPartition {
             .setEarliest(now)
             .setLatest(now + uncertaintyMillis)
             .setPossibleLagMs(possibleLagMillis)
+            .setLagIsDisputed(isLagDisputed)
             .setCorrectionEpoch(correctionEpoch)
             .setTimeEpoch(timeEpoch)
             .setTimeCorrectionMs(timeCorrectionMillis)

@@ -33,7 +33,7 @@ class LingerPolicyTest {
         new StubClusterClock(
             () -> {
               long millis = (startMicros + loop.getNanoTime() / 1_000) / 1_000;
-              return new ClusterClock.Interval(millis, millis + 1, 0);
+              return new ClusterClock.Interval(millis, millis + 1, 0, false);
             });
     var policy =
         new LingerPolicy(

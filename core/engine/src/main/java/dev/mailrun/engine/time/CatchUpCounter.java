@@ -14,6 +14,10 @@ import java.util.List;
  * reduces the gap too, but then log time does not jump, so only the part of its advance that
  * exceeds the elapsed time is counted. The bound may also rise with the catch-up, so a jump that
  * the leader has measured in full counts whatever the gap does.
+ *
+ * <p>After a reboot of all machines, nothing tells the outage from a catch-up. It counts as one
+ * unless a machine's two clocks disputed the lag. One fast wall clock then explains the lag, and
+ * that must not let an event win after its deadline.
  */
 public class CatchUpCounter {
   /**
@@ -30,6 +34,7 @@ public class CatchUpCounter {
   private long pendingMillis;
   private long stallMillis;
   private List<MachineUptime> uptimes;
+  private boolean isLagDisputed;
 
   public CatchUpCounter(CatchUpState state) {
     this.gapMillis = state.getGapMs();
@@ -37,6 +42,7 @@ public class CatchUpCounter {
     this.pendingMillis = state.getPendingMs();
     this.stallMillis = state.getStallMs();
     this.uptimes = state.getUptimesList();
+    this.isLagDisputed = state.getLagIsDisputed();
   }
 
   public CatchUpState getState() {
@@ -46,6 +52,7 @@ public class CatchUpCounter {
         .setPendingMs(pendingMillis)
         .setStallMs(stallMillis)
         .addAllUptimes(uptimes)
+        .setLagIsDisputed(isLagDisputed)
         .build();
   }
 
@@ -61,8 +68,11 @@ public class CatchUpCounter {
    */
   public void recordEntry(
       CommandBatch batch, long advanceMillis, long newGapMillis, long possibleLagMillis) {
-    long measuredMillis = measureElapsedMillis(batch);
+    boolean isMeasured = batch.getElapsedIsComplete() || measureUptimeMillis(uptimes, batch) > 0;
+    boolean isOutage = isLagDisputed && !isMeasured;
+    long measuredMillis = isOutage ? advanceMillis : measureElapsedMillis(batch);
     uptimes = batch.getUptimesList();
+    isLagDisputed = batch.getLagIsDisputed();
     if (!isLagPossible() && possibleLagMillis <= TOLERANCE_MILLIS) {
       return;
     }

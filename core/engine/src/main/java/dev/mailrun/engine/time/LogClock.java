@@ -254,9 +254,10 @@ public class LogClock implements PartitionClock {
     record
         .setRunnableSince(subtractIfSet(record.getRunnableSince(), rewinds.getTotalMs()))
         .clearTotalRewindMs();
-    // A restore postpones the timeout by its possible lag.
-    if (record.getOpenWait().getPossibleLagMs() > catchUp.getGapMs()) {
-      record.getOpenWaitBuilder().setPossibleLagMs(catchUp.getGapMs());
+    // A restore postpones the timeout by its possible lag, as a reboot of all machines does.
+    long lagMillis = catchUp.getLagIsDisputed() ? 0 : catchUp.getGapMs();
+    if (record.getOpenWait().getPossibleLagMs() > lagMillis) {
+      record.getOpenWaitBuilder().setPossibleLagMs(lagMillis);
     }
   }
 

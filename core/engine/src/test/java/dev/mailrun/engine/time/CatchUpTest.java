@@ -117,6 +117,23 @@ class CatchUpTest extends EngineTestBase {
     assertThat(run.describe().getOpenWait().getPostponedMs()).isEqualTo(expectedMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false, 0", "true, true, 2990", "false, false, 2990", "false, true, 2990"})
+  void unmeasuredJumpPostponesNoTimeoutAfterADisputedLag(
+      boolean isDisputed, boolean isMeasured, long expectedMillis) {
+    partition.isLagDisputed = isDisputed;
+    run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+
+    partition.engine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(partition.now + 3_000)
+            .setElapsedMs(0)
+            .setElapsedIsComplete(isMeasured)
+            .build());
+
+    assertThat(run.describe().getOpenWait().getPostponedMs()).isEqualTo(expectedMillis);
+  }
+
   @Test
   void lagThatAWorkerDoesNotEndIsPartOfTheDeadline() {
     partition.possibleLagMillis = 110;

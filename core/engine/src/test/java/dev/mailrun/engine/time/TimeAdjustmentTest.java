@@ -51,6 +51,15 @@ class TimeAdjustmentTest extends EngineTestBase {
   }
 
   @Test
+  void restorePostponesNoTimeoutByADisputedLag() {
+    partition.possibleLagMillis = 3_600_000;
+    partition.isLagDisputed = true;
+    run.openWait(createWait("a").setTimeoutMs(5_000));
+
+    assertThat(restoreRun().describe().getOpenWait().getPostponedMs()).isZero();
+  }
+
+  @Test
   void restoreIgnoresAStepOfTheWallClocksThatWasReverted() {
     partition.possibleLagMillis = HOUR_MILLIS;
     run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));

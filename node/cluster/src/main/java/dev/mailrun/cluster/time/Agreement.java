@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param range the range of the steady clocks
  * @param possibleLag how far true time is beyond {@code range} if the steady clocks were suspended
  * @param wallRange the range of the wall clocks, or null if no majority of them is known to agree
+ * @param hasMatchingWallClock whether a wall clock that has not stepped lies in {@code range}
  */
-record Agreement(long time, OffsetRange range, long possibleLag, @Nullable OffsetRange wallRange) {
+record Agreement(
+    long time,
+    OffsetRange range,
+    long possibleLag,
+    @Nullable OffsetRange wallRange,
+    boolean hasMatchingWallClock) {
   /** A larger step of a majority of wall clocks is always quarantined: 1.5 s, less read errors. */
   static final long MAX_SHORT_LAG_NANOS = 1_495 * SteadyClock.NANOS_PER_MILLI;
 
@@ -39,7 +45,7 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
             : OffsetRange.findAgreement(votes, quorum, maxSkew);
     return range == null
         ? null
-        : new Agreement(now, range, 0, wallRange).coverWallClocks(samples, quorum);
+        : new Agreement(now, range, 0, wallRange, false).coverWallClocks(samples, quorum);
   }
 
   /**
@@ -59,14 +65,14 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
             && samples.stream()
                 .filter(PeerSample::mayLag)
                 .anyMatch(sample -> sample.getStepTo(target, time) <= MAX_SHORT_LAG_NANOS)
-        ? new Agreement(time, target, 0, target)
+        ? new Agreement(time, target, 0, target, false)
         : this;
   }
 
   /** Returns the bounds that one synchronized clock has held since its last agreement. */
   static Agreement fromClock(PeerSample clock, List<PeerSample> samples, long now) {
     long drift = MachineClocks.getMaxDrift(now - clock.receiveTime());
-    return new Agreement(now, clock.possibleOffsets().widen(drift), 0, null)
+    return new Agreement(now, clock.possibleOffsets().widen(drift), 0, null, false)
         .coverWallClocks(samples, samples.size());
   }
 
@@ -81,7 +87,8 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
             ? null
             : new OffsetRange(
                 message.getWallEarliestNanos() - notAfter,
-                message.getWallLatestNanos() - notBefore));
+                message.getWallLatestNanos() - notBefore),
+        message.getHasMatchingWallClock());
   }
 
   /** Returns the bounds of an instant between two monotonic times. */
@@ -91,7 +98,8 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
         ClockAgreement.newBuilder()
             .setEarliestNanos(notBefore + range.lower() - drift)
             .setLatestNanos(notAfter + range.upper() + drift)
-            .setPossibleLagNanos(possibleLag);
+            .setPossibleLagNanos(possibleLag)
+            .setHasMatchingWallClock(hasMatchingWallClock);
     if (wallRange != null) {
       message
           .setWallEarliestNanos(notBefore + wallRange.lower() - drift)
@@ -128,7 +136,8 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
    */
   private Agreement coverWallClocks(List<PeerSample> samples, int quorum) {
     long upperBound = OffsetRange.combine(listWalls(samples, time), quorum).upper();
-    return new Agreement(time, range, Math.max(upperBound - range.upper(), 0), wallRange);
+    boolean hasMatch = !listMatchingWalls(samples, range, time).isEmpty();
+    return new Agreement(time, range, Math.max(upperBound - range.upper(), 0), wallRange, hasMatch);
   }
 
   /**
@@ -138,18 +147,22 @@ record Agreement(long time, OffsetRange range, long possibleLag, @Nullable Offse
    */
   Agreement narrowToWallClocks(List<PeerSample> samples, long margin, long now) {
     OffsetRange current = getRange(now);
-    List<OffsetRange> walls =
-        samples.stream()
-            .filter(sample -> sample.hasSynchronized() && !sample.hasWallStepped())
-            .map(sample -> sample.getWallOffset(now))
-            .filter(current::overlaps)
-            .toList();
+    List<OffsetRange> walls = listMatchingWalls(samples, current, now);
     if (walls.size() < 2 || 2 * walls.size() <= samples.size()) {
       return this;
     }
     OffsetRange narrowed =
         current.intersect(OffsetRange.combine(walls, walls.size()).widen(margin));
-    return narrowed.equals(current) ? this : new Agreement(now, narrowed, possibleLag, null);
+    return narrowed.equals(current) ? this : new Agreement(now, narrowed, possibleLag, null, true);
+  }
+
+  private static List<OffsetRange> listMatchingWalls(
+      List<PeerSample> samples, OffsetRange range, long now) {
+    return samples.stream()
+        .filter(sample -> sample.hasSynchronized() && !sample.hasWallStepped())
+        .map(sample -> sample.getWallOffset(now))
+        .filter(range::overlaps)
+        .toList();
   }
 
   private static List<OffsetRange> listWalls(List<PeerSample> samples, long now) {

@@ -70,6 +70,7 @@ public interface ClusterClock {
    *
    * @param possibleLagMillis normally 0; how far true time is beyond {@code latest} if machines
    *     were suspended, which no node can tell from a wrong step of their wall clocks
+   * @param isLagDisputed whether that lag is real only if both clocks of a machine have stopped
    */
-  record Interval(long earliest, long latest, long possibleLagMillis) {}
+  record Interval(long earliest, long latest, long possibleLagMillis, boolean isLagDisputed) {}
 }

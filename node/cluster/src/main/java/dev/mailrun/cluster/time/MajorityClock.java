@@ -143,14 +143,15 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     boolean isLagLikely = steadyClock.mayLag() || steadyClock.isAheadOf(range);
     long coveredLag = isLagLikely && lag <= Agreement.MAX_SHORT_LAG_NANOS ? lag : 0;
     coveredLag = Math.max(coveredLag, peerBounds.computeExtension(range, now));
-    long maxLag =
-        Math.max(lag, Math.max(computeWorkerLag(range, now), peerBounds.computeLag(range, now)));
+    long workerLag = computeWorkerLag(range, now);
+    long maxLag = Math.max(lag, Math.max(workerLag, peerBounds.computeLag(range, now)));
     // A difference within the clocks' resolution is no lag that log entries need to track.
     coveredLag = SteadyClock.isStep(maxLag - coveredLag) ? coveredLag : maxLag;
     return new Interval(
         Math.floorDiv(now + range.lower(), NANOS_PER_MILLI),
         Math.ceilDiv(now + range.upper() + coveredLag, NANOS_PER_MILLI),
-        Math.ceilDiv(maxLag - coveredLag, NANOS_PER_MILLI));
+        Math.ceilDiv(maxLag - coveredLag, NANOS_PER_MILLI),
+        agreement.hasMatchingWallClock() && !SteadyClock.isStep(workerLag));
   }
 
   /**

@@ -53,6 +53,22 @@ class SuspensionTest {
     assertThat(cluster.nodes).allMatch(node -> getPossibleLagMillis(node) == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wrongClockOfOneOfTwoSurvivorsIsADisputedLagUnlessBothWereSuspended(boolean isSuspended) {
+    var cluster = new ClockSimulation(3, 1).startAll();
+    cluster.getNode(2).kill();
+    cluster.advance(ofSeconds(10));
+    cluster.getNode(0).stepWallClock(ofHours(1));
+    if (isSuspended) {
+      cluster.suspend(cluster.nodes, ofSeconds(10));
+    }
+    cluster.advance(ofSeconds(3));
+
+    assertThat(cluster.nodes.subList(0, 2))
+        .allMatch(node -> node.clock.getInterval().isLagDisputed() != isSuspended);
+  }
+
   /** The other survivor may instead have had both clocks stopped during a suspension of both. */
   @Test
   void wrongClockOfOneOfTwoSurvivorsIsOnlyAPossibleLagUntilTheThirdNodeReturns() {

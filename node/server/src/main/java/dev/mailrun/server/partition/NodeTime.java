@@ -94,6 +94,10 @@ public final class NodeTime {
         : Math.max(interval.latest() + interval.possibleLagMillis() - getLatest(), 0);
   }
 
+  boolean isLagDisputed() {
+    return interval != null && interval.possibleLagMillis() > 0 && interval.isLagDisputed();
+  }
+
   /** Reads the clock that cluster time is held on. Unlike the loop's, NTP does not slew it. */
   long readMonotonicNanos() {
     return monotonicNanos.getAsLong();

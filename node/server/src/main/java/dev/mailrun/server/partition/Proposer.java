@@ -223,6 +223,8 @@ final class Proposer {
         builder.getUptimesBuilderList().forEach(uptime -> uptime.clearAgeMs());
       }
     }
+    builder.setLagIsDisputed(
+        policy.getStateMachineVersion() >= 4 && context.time().isLagDisputed());
     if (hasNewEpoch()) {
       builder.setCorrectionEpoch(context.time().getEpoch());
     }

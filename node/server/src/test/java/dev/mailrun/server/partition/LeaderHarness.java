@@ -93,7 +93,7 @@ public final class LeaderHarness implements Replica {
   List<Integer> otherVoterIds = List.of();
   final StubClusterClock clock =
       new StubClusterClock(
-          () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis));
+          () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis, false));
 
   public LeaderHarness() {
     var metrics = new NodeMetrics(new CompositeMeterRegistry());
