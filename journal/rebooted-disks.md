@@ -159,6 +159,18 @@ Seed 470 passed after the second change for the wrong reason: the timing had shi
 forced, it failed without forwarding and passed with it. No fault was excluded from the simulator. A seed can still meet the documented assumption,
 if a snapshot is under a second old and no client has received a later mark.
 
+### An answer without its mark
+
+`mixed` seed 900, one of 3,000: a node with a slow disk acknowledged its first write after a snapshot, beside one peer. At that instant it lost power,
+with the state file's last sector, and returned on the snapshot beside the other peer. A client and a worker had the answer, but marks only twice a second.
+A handler saw an event and then a timeout for the same wait.
+
+| Option | Why not | Used |
+|---|---|---|
+| Sync the state file with each commit while a peer is silent | Silence takes time to notice, and a pod move loses the file | No |
+| Marks in every frame | 3 KB a frame with 48 nodes | No |
+| Marks in every frame within a budget of 500 marks a second | Under load only some clients get each mark. Some client gets one every 6 ms with three nodes, and every 0.1 s with 48 | Yes |
+
 ### State files from another branch
 
 The file assumed that a node has one history. It has two once a copy runs, and intact directories were then declared lost:

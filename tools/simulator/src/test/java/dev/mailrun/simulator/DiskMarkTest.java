@@ -9,11 +9,15 @@ import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.StatusRequest;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DiskMark;
 import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.HeldDiskMarks;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.StartRun;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.NodeCopies;
 import dev.mailrun.simulator.cluster.NodeStorage;
@@ -67,6 +71,47 @@ class DiskMarkTest {
 
     assertThat(node.listReplicas()).isNotEmpty().noneMatch(ReplicaStatus::suspect);
     assertThat(node.readGauge("mailrun.disk.late.marks")).isZero();
+  }
+
+  @Test
+  void eachAnswerToACommandBringsALaterMark() {
+    SimulatedNode leader = simulation.cluster.findLeader("marked").orElseThrow();
+    List<Long> positions = new ArrayList<>();
+    Command start =
+        Command.newBuilder()
+            .setRunId("marked")
+            .setStart(StartRun.newBuilder().setWorkflow("unhosted"))
+            .build();
+    var handler =
+        new NodeConnection.ResponseHandler() {
+          @Override
+          public void onResponse(Response response) {
+            client.execute(() -> positions.add(getLastPosition(leader)));
+          }
+
+          @Override
+          public void onConnectionLost(boolean sent, CommandResult reason) {}
+        };
+    openConnection(
+        leader,
+        connection -> {
+          for (int index = 1; index <= 5; index++) {
+            client.schedule(
+                Duration.ofMillis(150L * index).toNanos(),
+                () -> connection.send(Request.newBuilder().setCommand(start), handler));
+          }
+        });
+    runSeconds(1);
+
+    assertThat(positions).hasSize(5).doesNotHaveDuplicates();
+  }
+
+  private long getLastPosition(SimulatedNode source) {
+    return receivedMarks.stream()
+        .filter(mark -> mark.getNodeId() == source.getLastNodeId())
+        .mapToLong(DiskMark::getPosition)
+        .max()
+        .orElseThrow();
   }
 
   @Test

@@ -25,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives clients and workers the signed marks of this node and its peers, and passes those that they
- * return to the {@link DiskVerifier}. The marks are renewed twice a second, not for each answer:
- * any mark from after a snapshot reveals its restore.
+ * return to the {@link DiskVerifier}. Any mark from after a snapshot reveals its restore. So every
+ * subscriber gets the marks twice a second, and within a budget each frame has those that cover its
+ * answers and tasks.
  */
 public final class DiskMarkExchange {
   private static final long RENEWAL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The budget: a node adds 500 marks a second to frames, which is about 30 KB. */
+  private static final long NANOS_PER_MARK = MILLISECONDS.toNanos(2);
 
   private final ClusterMember member;
   private final NodeEnvironment environment;
@@ -41,6 +45,8 @@ public final class DiskMarkExchange {
   private Map<Integer, SyncMark> unsignedMarks = Map.of();
   private List<DiskMark> marks = List.of();
   private long renewalCount;
+  private long publishedRenewalCount;
+  private long budgetSpentUntilNanos;
 
   /** {@code verifier} returns null until the node has joined. */
   public DiskMarkExchange(
@@ -50,12 +56,14 @@ public final class DiskMarkExchange {
     this.member = member;
     this.environment = environment;
     this.verifier = verifier;
+    budgetSpentUntilNanos = environment.loop().getNanoTime();
   }
 
   /** Signs the current marks, now and periodically. */
   void publishMarks() {
     environment.loop().schedule(RENEWAL_INTERVAL_NANOS, this::publishMarks);
     renewMarks();
+    publishedRenewalCount = renewalCount;
     // A client that has become idle must still learn the marks that cover its last answer.
     for (Subscriber subscriber : answeredSubscribers) {
       subscriber.answered = false;
@@ -74,6 +82,21 @@ public final class DiskMarkExchange {
       marks = signMarks(current);
       renewalCount++;
     }
+  }
+
+  /** Returns whether the budget allows sending marks newer than {@code sentRenewalCount}. */
+  private boolean tryRenewWithinBudget(long sentRenewalCount) {
+    long now = environment.loop().getNanoTime();
+    long unspentNanos = Math.min(now - budgetSpentUntilNanos, RENEWAL_INTERVAL_NANOS);
+    if (unspentNanos < 0) {
+      return false;
+    }
+    renewMarks();
+    if (sentRenewalCount == renewalCount) {
+      return false;
+    }
+    budgetSpentUntilNanos = now - unspentNanos + marks.size() * NANOS_PER_MARK;
+    return true;
   }
 
   private List<DiskMark> signMarks(Map<Integer, SyncMark> marksByNodeId) {
@@ -167,6 +190,7 @@ public final class DiskMarkExchange {
         subscribed = true;
         if (marks.isEmpty()) {
           renewMarks();
+          publishedRenewalCount = renewalCount;
         }
         requestFrame.run();
       }
@@ -182,17 +206,19 @@ public final class DiskMarkExchange {
     /**
      * A client replaces its evidence with new marks, so a loss that it has shown must be durable.
      */
+    private boolean canReceiveMarks() {
+      return subscribed && !Objects.requireNonNull(verifier.get()).hasUnsyncedLoss();
+    }
+
     private boolean isOutdated() {
-      return subscribed
-          && sentRenewalCount != renewalCount
-          && !Objects.requireNonNull(verifier.get()).hasUnsyncedLoss();
+      return sentRenewalCount < publishedRenewalCount && canReceiveMarks();
     }
 
     void writeFrame(NodeFrame.Builder frame) {
       if (!invited) {
         invited = true;
         frame.setMarkedNodeId(member.getNodeId());
-      } else if (isOutdated()) {
+      } else if (canReceiveMarks() && (tryRenewWithinBudget(sentRenewalCount) || isOutdated())) {
         sentRenewalCount = renewalCount;
         frame.addAllDiskMarks(marks);
       }
