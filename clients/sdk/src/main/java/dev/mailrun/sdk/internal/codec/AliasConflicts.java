@@ -2,8 +2,6 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
-import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -14,19 +12,21 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an object that has a property under two names, of which the codec has added one: the Java
- * name under Jackson 3's {@code @JsonNaming}, or one of {@link ForeignNames}. Jackson would keep
- * the later value. A {@code @JsonAlias} has Jackson's behavior, because a sender may write both
- * names during a rename.
+ * Refuses an object that has different values under two names of one property, of which Jackson
+ * would keep the later. Equal values are read once, because a sender may write both names during a
+ * rename, and so does a writer that maps a Kotlin class by its fields and getters. A class without
+ * aliases keeps its deserializer.
  */
 final class AliasConflicts extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
@@ -34,39 +34,25 @@ final class AliasConflicts extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
-    JsonDeserializer<?> innermost = standard;
-    while (innermost instanceof DelegatingDeserializer wrapper) {
-      innermost = wrapper.getDelegatee();
-    }
     if (!CodecRules.hasCurrentVersion(config)
-        || !(innermost instanceof BeanDeserializerBase bean)) {
+        || !(unwrapDeserializer(standard) instanceof BeanDeserializerBase bean)) {
       return standard;
     }
     Map<String, String> namesByAlias = new HashMap<>();
     for (var properties = bean.properties(); properties.hasNext(); ) {
       SettableBeanProperty property = properties.next();
-      if (property.getMember() != null) {
-        listAddedAliases(config, property.getMember())
-            .forEach(alias -> namesByAlias.put(alias.getSimpleName(), property.getName()));
+      for (PropertyName alias : property.findAliases(config)) {
+        namesByAlias.put(alias.getSimpleName(), property.getName());
       }
     }
     bean.properties().forEachRemaining(property -> namesByAlias.remove(property.getName()));
     return namesByAlias.isEmpty() ? standard : new CheckingDeserializer(standard, namesByAlias);
   }
 
-  private static List<PropertyName> listAddedAliases(
-      DeserializationConfig config, AnnotatedMember member) {
-    for (AnnotationIntrospector source : config.getAnnotationIntrospector().allIntrospectors()) {
-      List<PropertyName> aliases = source.findPropertyAliases(member);
-      if (aliases != null) {
-        // A writer that maps a Kotlin class by its fields and getters can write both names.
-        return source instanceof CodecRules.CurrentIntrospector
-                && !(source instanceof KotlinIntrospector)
-            ? aliases
-            : List.of();
-      }
-    }
-    return List.of();
+  private static JsonDeserializer<?> unwrapDeserializer(JsonDeserializer<?> deserializer) {
+    return deserializer instanceof DelegatingDeserializer wrapper
+        ? unwrapDeserializer(wrapper.getDelegatee())
+        : deserializer;
   }
 
   private static final class CheckingDeserializer extends DelegatingDeserializer {
@@ -74,9 +60,19 @@ final class AliasConflicts extends BeanDeserializerModifier {
 
     private final transient Map<String, String> namesByAlias;
 
+    /** Has every key of the properties with an alias. */
+    private final transient Map<String, String> namesByKey;
+
     CheckingDeserializer(JsonDeserializer<?> standard, Map<String, String> namesByAlias) {
       super(standard);
       this.namesByAlias = namesByAlias;
+      this.namesByKey =
+          unwrapDeserializer(standard) instanceof BeanDeserializerBase bean
+                  && bean.isCaseInsensitive()
+              ? new TreeMap<>(String.CASE_INSENSITIVE_ORDER)
+              : new HashMap<>();
+      namesByKey.putAll(namesByAlias);
+      namesByAlias.values().forEach(name -> namesByKey.put(name, name));
     }
 
     @Override
@@ -108,64 +104,111 @@ final class AliasConflicts extends BeanDeserializerModifier {
       if (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME)) {
         return parser;
       }
-      var checkingParser = new CheckingParser(parser, handledType(), namesByAlias);
-      checkingParser.checkKey();
+      var checkingParser = new CheckingParser(parser, handledType(), namesByKey);
+      checkingParser.beginField();
       return checkingParser;
     }
   }
 
-  /** Checks the keys of one object, which {@code source} has already entered. */
-  private static final class CheckingParser extends JsonParserDelegate {
+  /** A key, and the digest of its value's tokens. */
+  private static final class Field {
+    final String key;
+    final MessageDigest digest;
+    private byte @Nullable [] hash;
+
+    Field(String key, MessageDigest digest) {
+      this.key = key;
+      this.digest = digest;
+    }
+
+    /** Finishes the digest, which only a repeated field needs. */
+    byte[] getHash() {
+      if (hash == null) {
+        hash = digest.digest();
+      }
+      return hash;
+    }
+  }
+
+  /**
+   * Checks the keys of one object, which {@code source} has already entered. It keeps digests,
+   * because copies of nested values would take the payload's size for each level.
+   */
+  private static final class CheckingParser extends TokenByTokenParser {
     private final Class<?> type;
-    private final Map<String, String> namesByAlias;
-    private final Map<String, String> keysByName = new HashMap<>();
+    private final Map<String, String> namesByKey;
+    private final Map<String, Field> fieldsByName = new HashMap<>();
+
+    /** Null inside the value of a property without an alias. */
+    private @Nullable MessageDigest valueDigest;
+
     private int depth;
 
-    CheckingParser(JsonParser source, Class<?> type, Map<String, String> namesByAlias) {
+    CheckingParser(JsonParser source, Class<?> type, Map<String, String> namesByKey) {
       super(source);
       this.type = type;
-      this.namesByAlias = namesByAlias;
+      this.namesByKey = namesByKey;
     }
 
     @Override
     public @Nullable JsonToken nextToken() throws IOException {
       JsonToken token = delegate.nextToken();
-      if (token != null && token.isStructStart()) {
-        depth++;
-      } else if (token != null && token.isStructEnd()) {
-        depth--;
+      depth += getDepthChange(token);
+      if (depth > 0 || (depth == 0 && token != JsonToken.FIELD_NAME)) {
+        addTokenToDigest();
+      } else {
+        beginField();
       }
-      checkKey();
-      return token;
+      return currentToken();
     }
 
-    @Override
-    public @Nullable JsonToken nextValue() throws IOException {
-      JsonToken token = nextToken();
-      return token == JsonToken.FIELD_NAME ? nextToken() : token;
+    /** Skips the repeated fields from the current key on, and begins the digest of the next. */
+    void beginField() throws IOException {
+      valueDigest = null;
+      while (depth == 0 && hasToken(JsonToken.FIELD_NAME)) {
+        String name = namesByKey.get(currentName());
+        if (name == null) {
+          return;
+        }
+        var field = new Field(currentName(), createDigest());
+        valueDigest = field.digest;
+        Field first = fieldsByName.putIfAbsent(name, field);
+        if (first == null) {
+          return;
+        }
+        nextToken();
+        skipChildren();
+        requireEqualValues(name, first, field);
+        valueDigest = null;
+        depth += getDepthChange(delegate.nextToken());
+      }
     }
 
-    @Override
-    public JsonParser skipChildren() throws IOException {
-      if (hasToken(JsonToken.START_OBJECT) || hasToken(JsonToken.START_ARRAY)) {
-        depth--;
+    private void addTokenToDigest() throws IOException {
+      if (valueDigest != null && hasCurrentToken()) {
+        String text = getText();
+        var bytes = ByteBuffer.allocate(2 * Integer.BYTES + text.length() * Character.BYTES);
+        bytes.putInt(currentTokenId()).putInt(text.length()).asCharBuffer().put(text);
+        valueDigest.update(bytes.array());
       }
-      return super.skipChildren();
     }
 
-    void checkKey() throws IOException {
-      if (depth != 0 || !hasToken(JsonToken.FIELD_NAME)) {
-        return;
-      }
-      String key = currentName();
-      String name = namesByAlias.getOrDefault(key, key);
-      String earlierKey = keysByName.putIfAbsent(name, key);
-      if (earlierKey != null && !earlierKey.equals(key)) {
-        var error =
-            MismatchedInputException.from(
-                this, type, "the keys " + earlierKey + " and " + key + " name the same field");
+    private void requireEqualValues(String name, Field first, Field second) throws IOException {
+      if (!MessageDigest.isEqual(first.getHash(), second.getHash())) {
+        String message =
+            "the keys %s and %s name the same field, and have different values"
+                .formatted(first.key, second.key);
+        var error = MismatchedInputException.from(this, type, message);
         error.prependPath(type, name);
         throw error;
+      }
+    }
+
+    private static MessageDigest createDigest() {
+      try {
+        return MessageDigest.getInstance("SHA-256");
+      } catch (NoSuchAlgorithmException e) {
+        throw new IllegalStateException("the JVM lacks SHA-256", e);
       }
     }
   }
