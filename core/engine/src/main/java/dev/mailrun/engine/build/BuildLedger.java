@@ -34,6 +34,7 @@ public class BuildLedger {
 
   private long updateCount;
 
+  private final long version3EndTime;
   private long protocol1ActiveAt;
   private boolean hasActiveProtocol1Build;
 
@@ -43,6 +44,7 @@ public class BuildLedger {
     unknownUntil = stored.getBuildsUnknownUntil();
     isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
 
+    version3EndTime = stored.getVersion3EndTime();
     protocol1ActiveAt = stored.getProtocol1ActiveAt();
 
     hasActiveProtocol1Build = listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
@@ -61,6 +63,7 @@ public class BuildLedger {
         .addAllBuilds(listRecords())
         .setBuildsUnknownUntil(unknownUntil)
         .setBuildsUnknownOnlyByRestore(isUnknownOnlyByRestore)
+        .setVersion3EndTime(version3EndTime)
         .setProtocol1ActiveAt(protocol1ActiveAt);
   }
 
@@ -213,6 +216,22 @@ public class BuildLedger {
         .addAllChangeIds(listCommonChangeIds(record, laterBuilds))
         .setAllowsDecodeError(record.getDecodeFailureBuildsList().containsAll(otherBuilds))
         .build();
+  }
+
+  /** Returns the index time at which state machine version 4 followed version 3, or 0. */
+  public long getVersion3EndTime() {
+    return version3EndTime;
+  }
+
+  /**
+   * Returns whether any build may have lost a task that {@code run} got up to {@code indexTime}.
+   */
+  public boolean mayHaveLostTask(RunHandle run, long indexTime) {
+    long runnableSince = RunnableTime.findRunnableSince(Objects.requireNonNull(run.getRun()));
+    return runnableSince <= indexTime
+        && (runnableSince <= unknownUntil
+            || streamRecords(run.getRun().record.getWorkflow())
+                .anyMatch(build -> build.getTaskLostAt() >= runnableSince));
   }
 
   /** Returns the builds other than {@code current} that lost a task; an empty record if unknown. */

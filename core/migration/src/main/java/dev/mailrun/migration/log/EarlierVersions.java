@@ -81,6 +81,7 @@ public final class EarlierVersions implements Migration {
     }
     if (getVersion(metadata) < 4 && version >= 4) {
       switchToVersion4(metadata);
+      metadata.setVersion3EndTime(getVersion(metadata) == 3 ? clock.getIndexTime() : 0);
     }
   }
 

@@ -103,6 +103,10 @@ final class BuildTracker {
     } else if (earlierBuilds != null) {
       task.setEarlierBuilds(earlierBuilds);
     }
+    // The copy of the ledger may be from before the switch to version 4.
+    long version3EndTime = engine.getBuilds().getVersion3EndTime();
+    task.setMayFollowVersion3Task(
+        version3EndTime != 0 && ledger.mayHaveLostTask(run, version3EndTime));
     RestoredVersions restored = build.findRestoredVersions(run);
     if (restored != null) {
       task.putAllChosenVersions(restored.listChoices());

@@ -45,6 +45,8 @@ public final class CodecRecords {
       earlierVersion = isLenient ? CodecVersion.LENIENT : CodecVersion.FIRST_STRICT;
     } else if (lostProtocolVersion >= CodecVersion.FIRST_STRICT && lostProtocolVersion < version) {
       earlierVersion = lostProtocolVersion;
+    } else if (task.getMayFollowVersion3Task()) {
+      earlierVersion = CodecVersion.SECOND_STRICT;
     } else {
       return record.build();
     }
@@ -52,7 +54,8 @@ public final class CodecRecords {
     // worker that records versions commits its record first.
     int firstRecordingVersion = task.hasCodec() ? version : CodecVersion.SECOND_STRICT;
     boolean mayHaveUsedLastEntry =
-        task.hasEarlierBuilds() && lostProtocolVersion < firstRecordingVersion;
+        (task.hasEarlierBuilds() && lostProtocolVersion < firstRecordingVersion)
+            || (task.hasCodec() && task.getMayFollowVersion3Task());
     return record
         .setFirstPosition(mayHaveUsedLastEntry ? length : Math.max(0, length - 1))
         .setEarlierLength(length)

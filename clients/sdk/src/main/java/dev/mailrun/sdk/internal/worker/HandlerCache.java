@@ -26,8 +26,16 @@ final class HandlerCache {
    */
   private static final int REFUSALS_PER_EVICTION = 32;
 
-  /** A handler that waits for the entry at {@code position}, and has seen {@code sizeBytes}. */
-  record BlockedHandler(HandlerExecution execution, int position, long sizeBytes, long number) {}
+  /**
+   * A handler that waits for the entry at {@code position}, and has seen {@code sizeBytes}. Its
+   * decoding rules are those of {@code stateMachineVersion}.
+   */
+  record BlockedHandler(
+      HandlerExecution execution,
+      int position,
+      long sizeBytes,
+      long number,
+      int stateMachineVersion) {}
 
   private final int maxCount;
   private final long maxBytes;

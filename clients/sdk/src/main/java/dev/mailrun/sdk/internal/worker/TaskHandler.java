@@ -64,8 +64,11 @@ final class TaskHandler {
     this.seenBytes = HistoryBlocks.computeExpandedSize(task);
     BlockedHandler cached = cache.isEmpty() ? null : cache.remove(RunIdentity.of(task));
     this.isAdmittedToCache = cached != null || cache.admitHandler();
-    if (cached != null && skippedRanges.contains(cached.position())) {
-      // Another worker has finished the scope in which this handler waits.
+    if (cached != null
+        && (skippedRanges.contains(cached.position())
+            || cached.stateMachineVersion() != task.getStateMachineVersion())) {
+      // Another worker has finished the scope in which this handler waits, or its rules are
+      // outdated.
       cached.execution().abandon();
     } else if (cached != null) {
       execution = cached.execution();
@@ -191,7 +194,12 @@ final class TaskHandler {
       long sizeBytes = seenBytes + pendingCommands.getFirst().getSerializedSize();
       cache.put(
           RunIdentity.of(task),
-          new BlockedHandler(requireNonNull(execution), resumePosition, sizeBytes, cacheNumber));
+          new BlockedHandler(
+              requireNonNull(execution),
+              resumePosition,
+              sizeBytes,
+              cacheNumber,
+              task.getStateMachineVersion()));
     }
   }
 

@@ -81,6 +81,9 @@ final class EngineNode implements Network, KeyValueReader {
 
   long runQuotaBytes = PartitionEngine.DEFAULT_POLICY.getRunQuotaBytes();
 
+  /** The version that tasks name. The engine always has the latest. */
+  int stateMachineVersion = PartitionEngine.STATE_MACHINE_VERSION;
+
   private boolean grantsReclaims;
 
   /**
@@ -193,6 +196,7 @@ final class EngineNode implements Network, KeyValueReader {
     link.credits--;
     link.runIdsByToken.put(token, run.getRunId());
     return task.setToken(token)
+        .setStateMachineVersion(stateMachineVersion)
         .setClusterTime(taskClusterTime)
         .setWorkerLossCount(suspectRunIds.contains(run.getRunId()) ? 10 : 0)
         .build();
