@@ -26,6 +26,4 @@ A subclass of `LinkedHashSet` that notices its iteration in an earlier run was r
 
 The flag belongs to the process, so one test parked the run of another until an extension cleared it before each test.
 
-## Limits
-
-A Kotlin or Jackson 3 value that the application decodes into a static field has the rules of version 4, also for an open run of 0.3.0. Nothing parks for that, from reading.
+The same assumption covers the [Kotlin and Jackson 3 values](values-across-the-switch.md) that 0.3.0 decoded differently.

@@ -28,7 +28,7 @@ Each has a test in `ClassShapeTest`.
 | Null in a nullable value class of a primitive parked the run | The JSON type was the primitive |
 | A generic value class at the root held a map | Its type arguments were ignored |
 | A Kotlin class with `isRefunded` and `refunded` parked the run | Jackson linked both to one JavaBean name |
-| With both `order_id` and `orderId`, the later key won under Jackson 3's `@JsonNaming` | The Java name is an alias. A parser wrapper now refuses the second key, only in classes for which the codec adds an alias. `@JsonAlias` is exempt, because 0.3.0 accepted both names |
+| With both `order_id` and `orderId`, the later key won under Jackson 3's `@JsonNaming` | The Java name is an alias. A parser wrapper now refuses the second key, only in classes for which the codec adds an alias. `@JsonAlias` was exempt, because 0.3.0 accepted both names, until [the check compared values](values-across-the-switch.md#two-names-for-one-field) |
 | A property of a generic value class held a map or an `Integer` | The JVM's signature lacks the type argument, so it is read from Kotlin's metadata. A type parameter or an array there is refused. Refusing every such class would have broken `Validated<String>` |
 | A `JsonNullable` of a map from a client of 0.3.0 had the keys `value` and `present` | The two forms cannot be told apart, so an object that can be either is an error. A map with exactly that form cannot be sent |
 

@@ -47,8 +47,7 @@ A position is not enough for step results. Version 4 also encodes differently, a
 worker wrote each. So in such a generation each new result and scope record carries its version. New runs store nothing more.
 
 A record of version 4 must keep workers of 0.3.0 away, which a node of 0.3.0 would not do. Workers therefore use version 3 until the
-state machine has version 4. One gap remains, from reading: a task that is lost across that switch, after it has started a step on its last event, is taken
-for one of version 4.
+state machine has version 4. A task or a cached handler can [outlast that switch](values-across-the-switch.md).
 
 **Check.** A Kotlin program ran with the SDK of 0.3.0 and then with this one, against one node. Its first event and step result kept their
 earlier values (a null field, and another instance of an `object`), the second ones were right, a class with a refused shape kept its elements, and a run

@@ -163,7 +163,7 @@ final class PayloadTypeChangeTest {
   @Test
   void version1HistoryReplaysAnErrorOnlyIfLenientDecodingFailsToo() throws IOException {
     WorkflowDefinition<Void> order =
-        defineOrder(Payment.class).withAssumption(ReplayAssumption.NO_SHARED_SETS, runId -> true);
+        defineOrder(Payment.class).withAssumption(ReplayAssumption.NO_SHARED_VALUES, runId -> true);
     Path skippedPayment = Path.of("src/test/resources/version-1-skipped-payment.json");
     assertThatThrownBy(() -> new HistoryReplayer(order).replay(skippedPayment))
         .hasMessageContaining("TYPES_UNCHANGED_SINCE_0_1_0");

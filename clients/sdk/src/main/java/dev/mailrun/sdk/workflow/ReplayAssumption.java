@@ -1,8 +1,8 @@
 package dev.mailrun.sdk.workflow;
 
 /**
- * A fact about a run of 0.1.0 or 0.2.0 that its history does not record. A run whose replay depends
- * on one parks, and names it. See {@link WorkflowDefinition#withAssumption}.
+ * A fact about a run of an earlier release that its history does not record. A run whose replay
+ * depends on one parks, and names it. See {@link WorkflowDefinition#withAssumption}.
  */
 public enum ReplayAssumption {
   /** The run's last worker before the upgrade had the SDK of 0.1.0. */
@@ -25,7 +25,8 @@ public enum ReplayAssumption {
   LOOPS_ADDED,
 
   /**
-   * The handler depends on the order of no set that the application has decoded outside of its run.
+   * The handler depends on no value that the application has decoded outside of its run, and that
+   * the run's earlier release decoded differently.
    */
-  NO_SHARED_SETS
+  NO_SHARED_VALUES
 }

@@ -51,6 +51,12 @@ public final class ThreadRules {
     return SELECTOR.get() instanceof FixedSelector fixed ? fixed.rules() : null;
   }
 
+  /** Returns whether a value that the calling thread decodes now belongs to no single run. */
+  static boolean isOutsideRuns() {
+    Supplier<CodecRules> selector = SELECTOR.get();
+    return selector == null || (!(selector instanceof FixedSelector) && isInitializingClass());
+  }
+
   /** Returns the rules of an encoding or decoding that the calling thread starts now. */
   static CodecRules selectRules() {
     Supplier<CodecRules> selector = SELECTOR.get();

@@ -58,12 +58,12 @@ final class VersionedMapper extends JsonMapper {
   /** Jackson's own conversion bypasses {@link Context#readRootValue}. */
   @Override
   protected Object _convert(Object value, JavaType type) {
-    if (findOtherRules(_deserializationConfig) == null) {
+    if (findOtherRules(_deserializationConfig) == null && !ThreadRules.isOutsideRuns()) {
       return super._convert(value, type);
     }
     try (var tokens = new TokenBuffer(this, false)) {
-      writeValue(tokens, value);
-      return readValue(tokens.asParser(), type);
+      writer().withoutRootName().writeValue(tokens, value);
+      return readerFor(type).withoutRootName().readValue(tokens.asParser());
     } catch (IOException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -186,7 +186,25 @@ final class VersionedMapper extends JsonMapper {
     }
 
     @Override
-    public Object readRootValue(
+    public @Nullable Object readRootValue(
+        JsonParser parser, JavaType type, JsonDeserializer<Object> deserializer, Object target)
+        throws IOException {
+      // A second decoding would change target again.
+      Object value =
+          target == null
+                  && CodecRules.of(_config).equals(CodecRules.CURRENT)
+                  && SharedValues.needsComparison(parser, type)
+              ? SharedValues.readAndCompare(
+                  parser, type, tokens -> readWithThreadRules(tokens, type, deserializer, target))
+              : readWithThreadRules(parser, type, deserializer, target);
+      // A deserializer that reads a nested value through its parser also gets here.
+      if (parser instanceof ParserBase && parser.getParsingContext().inRoot()) {
+        StrictJson.refuseTrailingTokens(parser);
+      }
+      return value;
+    }
+
+    private Object readWithThreadRules(
         JsonParser parser, JavaType type, JsonDeserializer<Object> deserializer, Object target)
         throws IOException {
       CodecRules rules = findOtherRules(_config);
@@ -204,10 +222,6 @@ final class VersionedMapper extends JsonMapper {
         value =
             context.readRootValue(parser, type, context.findRootValueDeserializer(type), target);
         context.checkUnresolvedObjectId();
-      }
-      // A deserializer that reads a nested value through its parser also gets here.
-      if (parser instanceof ParserBase && parser.getParsingContext().inRoot()) {
-        StrictJson.refuseTrailingTokens(parser);
       }
       return value;
     }

@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.migration;
 
 import com.fasterxml.jackson.databind.JavaType;
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.EncodedValue;
@@ -12,6 +13,7 @@ import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.ObjectGraphs;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.codec.SharedSets;
+import dev.mailrun.sdk.internal.codec.SharedValues;
 import dev.mailrun.sdk.internal.codec.ThreadRules;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import dev.mailrun.sdk.workflow.ReplayAssumption;
@@ -34,15 +36,29 @@ public final class EarlierDecoder {
    */
   private final boolean mayHaveReadSharedSet;
 
+  /**
+   * Whether a worker with the rules of 0.3.0 or earlier has executed the generation, or still may.
+   */
+  private final boolean mayHaveReadSharedValue;
+
+  /** {@code record} is the one that {@link CodecRecords#selectRecord} returns for {@code task}. */
   public EarlierDecoder(
-      PayloadCodec codec, Task task, boolean hasPositionKeys, Set<ReplayAssumption> assumptions) {
+      PayloadCodec codec,
+      Task task,
+      CodecRecord record,
+      boolean hasPositionKeys,
+      Set<ReplayAssumption> assumptions) {
+    this.mayHaveReadSharedValue =
+        task.getCodec().getVersion() < CodecVersion.CURRENT
+            && (record.getVersion() < CodecVersion.CURRENT || record.getEarlierVersion() != 0)
+            && !assumptions.contains(ReplayAssumption.NO_SHARED_VALUES);
     this.codec = codec;
     this.assumptions = assumptions;
     this.mayHaveUnrecordedErrors = hasPositionKeys;
     this.mayHaveReadSharedSet =
         !task.hasCodec()
             && task.getHistoryLength() > 0
-            && !assumptions.contains(ReplayAssumption.NO_SHARED_SETS);
+            && !assumptions.contains(ReplayAssumption.NO_SHARED_VALUES);
     // Workers of 0.1.0 had no codecs, so one that is not Jackson's has come with other types.
     this.hasUnknownWriter =
         codec instanceof VersionedCodec
@@ -140,7 +156,19 @@ public final class EarlierDecoder {
           "the application has decoded a "
               + type.toCanonical()
               + " with a set that had another order before 0.3.0, and the handler may read that set",
-          ReplayAssumption.NO_SHARED_SETS);
+          ReplayAssumption.NO_SHARED_VALUES);
+    }
+  }
+
+  /** Throws if the handler may have read another value than a worker of 0.3.0 reads. */
+  public void requireNoSharedValue() {
+    JavaType type = SharedValues.findChangedType();
+    if (type != null && mayHaveReadSharedValue) {
+      throw new AmbiguousHistoryException(
+          "the application has decoded a "
+              + type.toCanonical()
+              + " that had another value before 0.4.0, and the handler may read that value",
+          ReplayAssumption.NO_SHARED_VALUES);
     }
   }
 

@@ -59,7 +59,8 @@ public final class HandlerExecution implements Runnable {
     this.gate = new HandlerGate(owner, environment, assumptions, this::reportEndlessUnwind);
     boolean hasPositionKeys = StepKeys.selectScheme(task) == KeyScheme.KEY_SCHEME_POSITION;
     CodecRecord codecRecord = CodecRecords.selectRecord(task, hasPositionKeys, assumptions);
-    var earlierDecoder = new EarlierDecoder(definition.codec(), task, hasPositionKeys, assumptions);
+    var earlierDecoder =
+        new EarlierDecoder(definition.codec(), task, codecRecord, hasPositionKeys, assumptions);
     var buffer = new CommitBuffer(task, createPolicy(definition), codecRecord);
     this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history, earlierDecoder);
     this.values = new ValueConverter(definition.codec(), codecRecord, cursor, earlierDecoder);

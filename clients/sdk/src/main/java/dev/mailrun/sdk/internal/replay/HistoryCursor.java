@@ -245,6 +245,7 @@ final class HistoryCursor implements ScopedState {
     boolean needsKeyScheme =
         isParallel && historyLength == 0 && !reachedStep && StepKeys.isSelectingScheme(getTask());
     if (!buffer.needsCommitBeforeStep() && !needsKeyScheme && !needsCodecRecord) {
+      parkForSharedValue();
       return false;
     }
     awaitAnswer(drainBuffer(commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
@@ -294,16 +295,26 @@ final class HistoryCursor implements ScopedState {
     return new Decision(buffer.drainWithFailure(historyLength, failure), position, false);
   }
 
-  /** The first commit of a generation precedes its first step, and makes this replay permanent. */
   private List<Command> drainBuffer(Consumer<CommitTask.Builder> end) {
+    parkForSharedValue();
+    return buffer.drain(historyLength, end);
+  }
+
+  /**
+   * The first commit of a generation precedes its first step, and makes this replay permanent. At
+   * state machine version 3 no commit does, because a worker of 0.3.0 may get the next task.
+   */
+  private void parkForSharedValue() {
     try {
       if (lacksCodecRecord()) {
         earlierDecoder.requireNoSharedSet();
       }
+      if (lacksCodecRecord() || getTask().getStateMachineVersion() < 4) {
+        earlierDecoder.requireNoSharedValue();
+      }
     } catch (AmbiguousHistoryException e) {
       throw crash(e);
     }
-    return buffer.drain(historyLength, end);
   }
 
   private void awaitAnswer(List<Command> commands, boolean prefersBlocking) {

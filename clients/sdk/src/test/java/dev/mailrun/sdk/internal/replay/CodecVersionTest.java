@@ -106,7 +106,7 @@ final class CodecVersionTest implements TaskOwner {
 
   /** Some tests decode their expected sets outside of handlers. */
   private final Set<ReplayAssumption> assumptions =
-      new HashSet<>(Set.of(ReplayAssumption.NO_SHARED_SETS));
+      new HashSet<>(Set.of(ReplayAssumption.NO_SHARED_VALUES));
 
   @Test
   void setKeepsTheHashOrderOfTheFirstRelease() {
@@ -216,7 +216,7 @@ final class CodecVersionTest implements TaskOwner {
     Workflow<Void, String> handler =
         (context, input) -> runStep(context, route) + failInStep(context, route);
 
-    assertParksFor(ReplayAssumption.NO_SHARED_SETS, Void.class, handler);
+    assertParksFor(ReplayAssumption.NO_SHARED_VALUES, Void.class, handler);
 
     task.getCodecBuilder().setVersion(CodecVersion.SECOND_STRICT);
     assertThat(getResult(Void.class, (context, input) -> runStep(context, route)))
@@ -474,6 +474,95 @@ final class CodecVersionTest implements TaskOwner {
 
     assertThat(getResult(Void.class, (context, input) -> readEvent(context, Charge.class)))
         .isEqualTo(new Charge(null).toString());
+  }
+
+  @Test
+  void inputAndEventKeepTheRulesOfALostTaskOfVersion3() {
+    task.setMayFollowVersion3Task(true).setInput(createPayload("{\"euros\":500}"));
+    assertThat(getResult(Price.class, CodecVersionTest::runStep))
+        .isEqualTo(new Price(500).toString());
+
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .getCodecBuilder()
+        .setVersion(CodecVersion.SECOND_STRICT);
+    addEvent(CHARGE_JSON);
+    assertThat(getResult(Void.class, (context, input) -> readEvent(context, Charge.class)))
+        .isEqualTo(new Charge(null).toString());
+  }
+
+  private static Price decodePrice() {
+    return Objects.requireNonNull(
+        EncodedValue.ofBytes("{\"euros\":500}".getBytes(UTF_8), "").decode(Price.class));
+  }
+
+  private static final class SharedPrice {
+    static final Price VALUE = decodePrice();
+  }
+
+  private void addStepOfRelease3() {
+    assumptions.clear();
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .getCodecBuilder()
+        .setVersion(CodecVersion.SECOND_STRICT);
+    addStep();
+  }
+
+  @Test
+  void changedValueOfAClassInitializerParksARunOfRelease3() {
+    addStepOfRelease3();
+    Workflow<Void, String> handler = (context, input) -> runStep(context, SharedPrice.VALUE);
+
+    assertParksFor(ReplayAssumption.NO_SHARED_VALUES, Void.class, handler);
+
+    assumptions.add(ReplayAssumption.NO_SHARED_VALUES);
+    assertThat(getResult(Void.class, handler)).isEqualTo(new Price(5).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void changedValueFromOutsideAHandlerParksARunOfRelease3BeforeItsNextStep(
+      int stateMachineVersion) {
+    addStepOfRelease3();
+    task.setStateMachineVersion(stateMachineVersion);
+    Price price =
+        JacksonCodec.createMapperBuilder().build().convertValue(Map.of("euros", 500), Price.class);
+    var callCount = new AtomicInteger();
+
+    assertParksFor(
+        ReplayAssumption.NO_SHARED_VALUES,
+        Void.class,
+        (context, input) ->
+            runStep(context, price)
+                + context.step("pay", Integer.class, step -> callCount.incrementAndGet()));
+
+    assertThat(callCount).hasValue(0);
+  }
+
+  @Test
+  void changedValueParksNoRunThatHasTheCurrentRules() {
+    assumptions.clear();
+    Price price = decodePrice();
+    Workflow<Void, String> handler = (context, input) -> runStep(context, price);
+    assertThat(getResult(Void.class, handler)).isEqualTo(price.toString());
+
+    addStepOfRelease3();
+    task.getCodecBuilder().setVersion(4).setEarlierVersion(3).setEarlierLength(1);
+    assertThat(getResult(Void.class, handler)).isEqualTo(price.toString());
+  }
+
+  @Test
+  void unchangedValueOrValueOfAStepParksNoRunOfRelease3() {
+    addStepOfRelease3();
+    var unused =
+        Payloads.decode(
+            createPayload("{\"sku\":\"a\",\"attributes\":{\"kg\":[0.1,1.00000000000000000001]}}"),
+            Item.class);
+    Workflow<Void, String> handler =
+        (context, input) ->
+            runStep(context, "") + context.step("pay", Long.class, step -> decodePrice().euros());
+
+    assertThat(getResult(Void.class, handler)).isEqualTo("5");
+    assertThat(getResult(Void.class, handler)).isEqualTo("5");
   }
 
   /** Release 0.3.0 ignores the annotations, and stores the amount as it is. */
