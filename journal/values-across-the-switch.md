@@ -11,7 +11,7 @@ Three wrong values were known from reading. Each was reproduced by a test before
 | A handler that was cached at version 3 resumes at version 4 | It drops a field of a new event | `VersionSwitchTest` |
 | The application decodes a value into a static field | A run of 0.3.0 goes on with 5 in place of 500 | `CodecVersionTest` |
 
-The tests use the real dispatcher, engine and SDK in one process. None has a process of 0.3.0.
+The tests use the real dispatcher, engine and SDK in one process. None has a process of 0.3.0. The simulator has no node at version 3, so `format-sweep` checks only the ledger's part.
 
 ## Two names for one field
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.QueryHandlers;
+import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.index.DueIndex;
@@ -17,6 +18,7 @@ import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.wait.TimerIndex;
 import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
@@ -124,6 +126,7 @@ final class FormatSweepScenario {
     scenario.checkUnreadEventPolicy(operator);
     QueryResult firstPage = scenario.listSourceRuns(QueryResult.getDefaultInstance());
     scenario.checkUpgradedTasks();
+    new FormatSweepScenario(simulation, 3).checkLostTaskAcrossUpgrade();
     scenario.checkRemainingPages(firstPage);
     operator.executeCommands(
         scenario.historiesByRunId.keySet().stream().map(RestoreScenario::createTermination));
@@ -400,6 +403,28 @@ final class FormatSweepScenario {
       }
       run.unpin();
     }
+  }
+
+  /** A run whose task is lost with the switch from version 3 must keep that task's rules. */
+  private void checkLostTaskAcrossUpgrade() {
+    RunHandle run = sourceEngine.pinRun("lost");
+    var start = StartRun.newBuilder().setWorkflow("lost");
+    sourceEngine.apply(run, Command.newBuilder().setRunId("lost").setStart(start).build());
+    sourceEngine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(sourceEngine.getLogTime() + 1)
+            .setPolicy(PartitionEngine.DEFAULT_POLICY)
+            .addBuilds(
+                BuildRecord.newBuilder()
+                    .setWorkflow("lost")
+                    .setProtocolVersion(4)
+                    .setTaskLostAt(sourceEngine.getLogTime() + 1))
+            .build());
+    BuildLedger builds = sourceEngine.getBuilds();
+    if (!builds.mayHaveLostTask(run, builds.getVersion3EndTime())) {
+      throw new Violation("codec", "the ledger omits a lost task of version 3");
+    }
+    run.unpin();
   }
 
   private static Query createHistoryQuery(String runId) {
