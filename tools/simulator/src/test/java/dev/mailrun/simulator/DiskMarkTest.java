@@ -14,6 +14,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DiskMark;
 import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.HeldDiskMarks;
+import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -253,7 +254,10 @@ class DiskMarkTest {
         () -> {
           var connection =
               new NodeConnection(
-                  target + ":7421", context, ClientHello.getDefaultInstance(), listener);
+                  target + ":7421",
+                  context,
+                  ClientHello.newBuilder().setLineage(MapLineage.getDefaultInstance()).build(),
+                  listener);
           editHello.accept(connection);
           client.schedule(Duration.ofMillis(900).toNanos(), connection::close);
         });
