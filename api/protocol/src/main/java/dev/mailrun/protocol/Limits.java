@@ -56,5 +56,8 @@ public final class Limits {
    */
   public static final long MIN_RUN_RETENTION_MILLIS = 2_000;
 
+  /** The longest wait of one request for a reply, or over HTTP for the end of a run. */
+  public static final int MAX_WAIT_MILLIS = 300_000;
+
   private Limits() {}
 }

@@ -19,6 +19,41 @@ public final class Queries {
     return findCursor(query) != null;
   }
 
+  /**
+   * Returns how long a leader may delay a {@linkplain #isPending pending} answer to {@code query}.
+   */
+  public static int getWaitMillis(Query query) {
+    return query.hasGetReply() ? query.getGetReply().getWaitMs() : query.getDescribe().getWaitMs();
+  }
+
+  /** Replaces the wait of a {@code query} that has one. */
+  public static Query withWaitMillis(Query query, int waitMillis) {
+    Query.Builder changed = query.toBuilder();
+    if (query.hasGetReply()) {
+      changed.getGetReplyBuilder().setWaitMs(waitMillis);
+    } else {
+      changed.getDescribeBuilder().setWaitMs(waitMillis);
+    }
+    return changed.build();
+  }
+
+  /** Returns whether {@code result} lacks what its query waits for: a reply, or the run's end. */
+  public static boolean isPending(QueryResult result) {
+    return result.getReplyState() == ReplyState.REPLY_STATE_PENDING
+        || (result.hasRun() && result.getRun().getClosedAt() == 0);
+  }
+
+  /** Creates the query for the reply to the event that a send has stored at {@code address}. */
+  public static Query createReplyQuery(ReplyAddress address, int waitMillis) {
+    var getReply =
+        GetReply.newBuilder()
+            .setSequence(address.getSequence())
+            .setInstanceId(address.getInstanceId())
+            .setReferenceId(address.getReferenceId())
+            .setWaitMs(waitMillis);
+    return Query.newBuilder().setRunId(address.getRunId()).setGetReply(getReply).build();
+  }
+
   public static int computeSlot(Query query) {
     ListCursor cursor = findCursor(query);
     return cursor == null ? Slots.computeSlot(query.getRunId()) : cursor.getSlot();

@@ -8,6 +8,7 @@ import dev.mailrun.cli.client.DescribeCommand;
 import dev.mailrun.cli.client.EventsCommand;
 import dev.mailrun.cli.client.HistoryCommand;
 import dev.mailrun.cli.client.ListCommand;
+import dev.mailrun.cli.client.ReplyCommand;
 import dev.mailrun.cli.client.RestoreCommand;
 import dev.mailrun.cli.client.ResumeCommand;
 import dev.mailrun.cli.client.RunActionCommand;
@@ -61,6 +62,7 @@ public final class Main {
           new Subcommand("demo", DemoCommand.class),
           new Subcommand("start", StartCommand.class),
           new Subcommand("send", SendCommand.class),
+          new Subcommand("reply", ReplyCommand.class),
           new Subcommand("describe", DescribeCommand.class),
           new Subcommand("events", EventsCommand.class),
           new Subcommand("history", HistoryCommand.class),

@@ -185,6 +185,8 @@ class OperatorInterfaceTest {
     contract.check(http.send("api", "payment", "r", "not json"), 202);
     contract.check(http.send("api", "payment", "r", "not json"), 200);
     contract.check(http.post("/v1/runs/api/events/unexpected", "{}"), 202);
+    contract.check(http.post("/v1/runs/api/events/payment?referenceId=r&replyWaitMs=1", ""), 200);
+    contract.check(http.get("/v1/runs/api/events/1/reply"), 200);
     contract.check(http.send("missing", "a", "r", ""), 404);
     contract.check(http.post("/v1/webhooks/missing", ""), 404);
     http.waitForOpenWait("api");

@@ -71,7 +71,10 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
     }
   }
 
-  /** A recorded value. {@code kind} is "time", "random" or "version". */
+  /**
+   * A recorded value or action. {@code kind} is, for example, "time", "random" or "version". A
+   * "reply" has the name and the sequence of its event.
+   */
   public record Marker(String kind, String name, long value) implements Operation {}
 
   /**

@@ -124,6 +124,52 @@ public final class MailrunClient implements AutoCloseable {
     return executeSend(createCommand(runId).setSend(send).build());
   }
 
+  /**
+   * Sends an event, and waits up to {@code timeout}, at most 5 minutes, for the handler's reply. A
+   * repeated call with the same {@code referenceId} adds no event and gets the same reply. If the
+   * wait fails or is interrupted, the reply is pending.
+   *
+   * @throws OutcomeUnknownException if the event may be stored; repeat the call
+   * @throws PayloadDecodeException if the reply is not a value of {@code replyType}
+   */
+  public <T, R> RequestResult<R> request(
+      String runId,
+      EventKey<T> key,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      Class<R> replyType,
+      Duration timeout) {
+    return request(runId, key, payload, referenceId, TypeToken.of(replyType), timeout);
+  }
+
+  /**
+   * Does the same as {@link #request(String, EventKey, Object, ReferenceId, Class, Duration)} for a
+   * generic type.
+   */
+  public <T, R> RequestResult<R> request(
+      String runId,
+      EventKey<T> key,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      TypeToken<R> replyType,
+      Duration timeout) {
+    var send = createSend(codec, key, payload, referenceId).setAwaitsReply(true);
+    return executeRequest(createCommand(runId).setSend(send).build(), replyType, timeout);
+  }
+
+  /** Waits up to {@code timeout}, at most 5 minutes, while the reply to an event is pending. */
+  public <R> Reply<R> awaitReply(
+      String runId, long sequence, Class<R> replyType, Duration timeout) {
+    return awaitReply(runId, sequence, TypeToken.of(replyType), timeout);
+  }
+
+  /** Does the same as {@link #awaitReply(String, long, Class, Duration)} for a generic type. */
+  public <R> Reply<R> awaitReply(
+      String runId, long sequence, TypeToken<R> replyType, Duration timeout) {
+    return Reply.fromProto(
+        reader.awaitReply(runId, sequence, RunReader.toWaitMillis(timeout)), replyType, codec);
+  }
+
   /** Closes the mailbox and asks the handler to stop. The handler may run compensation steps. */
   public void cancel(String runId, String reason) {
     executeAndRequireOk(createCommand(runId).setCancel(CancelRun.newBuilder().setReason(reason)));
@@ -233,6 +279,19 @@ public final class MailrunClient implements AutoCloseable {
 
   private SendResult executeSend(Command command) {
     return Commands.toSendResult(command, checkConflict(execute(command)));
+  }
+
+  private <R> RequestResult<R> executeRequest(
+      Command command, TypeToken<R> replyType, Duration timeout) {
+    int waitMillis = RunReader.toWaitMillis(timeout);
+    CommandResult result = checkConflict(execute(command));
+    SendResult send = Commands.toSendResult(command, result);
+    return new RequestResult<>(
+        send,
+        send instanceof SendResult.Refused
+            ? new Reply<>(Reply.State.NONE, null)
+            : Reply.fromProto(
+                reader.awaitReply(result.getReplyAddress(), waitMillis), replyType, codec));
   }
 
   private CommandResult checkConflict(CommandResult result) {

@@ -6,12 +6,17 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.GetEvent;
+import dev.mailrun.protocol.GetReply;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.ListEvents;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.ReplyAddress;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
@@ -67,6 +72,26 @@ final class RunReader {
       remainingNanos = waitNanos - (System.nanoTime() - startNanos);
     } while (remainingNanos > 0);
     throw new TimeoutException("The run is still " + run.state() + " after " + timeout);
+  }
+
+  static int toWaitMillis(Duration timeout) {
+    if (timeout.isNegative() || timeout.compareTo(Duration.ofMillis(Limits.MAX_WAIT_MILLIS)) > 0) {
+      throw new IllegalArgumentException(
+          "timeout must be 0 to " + Limits.MAX_WAIT_MILLIS + " ms, but is " + timeout);
+    }
+    return (int) timeout.toMillis();
+  }
+
+  QueryResult awaitReply(String runId, long sequence, int waitMillis) {
+    var getReply = GetReply.newBuilder().setSequence(sequence).setWaitMs(waitMillis);
+    return requireOk(execute(createQuery(runId).setGetReply(getReply)));
+  }
+
+  /**
+   * Returns a failure as the result, because the event at {@code address} is stored in any case.
+   */
+  QueryResult awaitReply(ReplyAddress address, int waitMillis) {
+    return execute(Queries.createReplyQuery(address, waitMillis).toBuilder());
   }
 
   EventInfo getEvent(String runId, long sequence) {
@@ -154,11 +179,14 @@ final class RunReader {
   }
 
   private QueryResult execute(Query.Builder query) {
+    Query built = query.build();
+    long queryTimeoutNanos = timeoutNanos + MILLISECONDS.toNanos(Queries.getWaitMillis(built));
     try {
-      return session.await(callback -> session.query(query.build(), timeoutNanos, callback));
+      return session.await(callback -> session.query(built, queryTimeoutNanos, callback));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new RequestRefusedException(ErrorCode.UNAVAILABLE, "The thread was interrupted");
+      return Results.toQueryResult(
+          Results.create(ResultCode.RESULT_CODE_UNAVAILABLE, "The thread was interrupted"));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.query.DescribeHandler;
 import dev.mailrun.engine.query.FindReceiverHandler;
 import dev.mailrun.engine.query.GetEventHandler;
+import dev.mailrun.engine.query.GetReplyHandler;
 import dev.mailrun.engine.query.ListDeadLettersHandler;
 import dev.mailrun.engine.query.ListEventsHandler;
 import dev.mailrun.engine.query.ListRunsHandler;
@@ -38,6 +39,7 @@ public final class QueryHandlers {
       case DESCRIBE -> new DescribeHandler();
       case LIST_EVENTS -> new ListEventsHandler();
       case GET_EVENT -> new GetEventHandler();
+      case GET_REPLY -> new GetReplyHandler();
       case READ_HISTORY -> new ReadHistoryHandler();
       case LIST_RUNS -> new ListRunsHandler();
       case LIST_DEAD_LETTERS -> new ListDeadLettersHandler();
@@ -53,7 +55,9 @@ public final class QueryHandlers {
     if (handler == null) {
       return permissions.contains(Permission.READ) ? null : Permission.READ;
     }
-    return permissions.stream().anyMatch(handler::isPermitted) ? null : handler.getPermission();
+    return permissions.stream().anyMatch(permission -> handler.isPermitted(permission, query))
+        ? null
+        : handler.getPermission();
   }
 
   /** Returns the refusal of {@code query}, or null if it is valid. */

@@ -2,6 +2,7 @@ package dev.mailrun.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,8 +35,15 @@ public sealed interface ScriptOperation {
     return JsonNodeFactory.instance.objectNode();
   }
 
-  /** Waits for one event. A payload that is not JSON appears in the result as a string. */
-  record Wait(String name, @Nullable Long timeoutMs, @Nullable Boolean closeOnTimeout)
+  /**
+   * Waits for one event, and answers it with {@code reply}. A payload that is not JSON appears in
+   * the result as a string.
+   */
+  record Wait(
+      String name,
+      @Nullable Long timeoutMs,
+      @Nullable Boolean closeOnTimeout,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JsonNode reply)
       implements ScriptOperation {
     private static final ObjectReader JSON_READER =
         JacksonCodec.createMapperBuilder().build().readerFor(JsonNode.class);
@@ -50,6 +58,9 @@ public sealed interface ScriptOperation {
       if (!(context.waitFor(EventKey.of(name, byte[].class), options)
           instanceof Received<byte[]> event)) {
         return createResult().put("type", "timeout");
+      }
+      if (reply != null && !reply.isNull()) {
+        event.reply(reply);
       }
       return createResult()
           .put("type", "event")

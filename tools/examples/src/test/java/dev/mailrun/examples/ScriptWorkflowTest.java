@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
+import dev.mailrun.sdk.Reply;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.testkit.TestEnvironment;
 import java.time.Duration;
@@ -50,6 +51,19 @@ class ScriptWorkflowTest {
             "[{'type':'event','sequence':1,'payload':{'weight':1.5}},"
                 + "{'type':'event','sequence':2,'payload':'not JSON'},"
                 + "{'type':'event','sequence':3,'payload':''},{'type':'timeout'}]");
+  }
+
+  @Test
+  void waitRepliesOnlyIfItHasAReply() {
+    String waits = "{'op':'wait','name':'scan','reply':{'ok':true}},{'op':'wait','name':'scan'}";
+    startScript("a", "{'op':'startChild','runId':'b','input':{'operations':[" + waits + "]}}");
+    client.send("b", SCAN, new byte[0]);
+    client.send("b", SCAN, new byte[0]);
+
+    assertThat(client.awaitReply("b", 1, JsonNode.class, Duration.ZERO).value())
+        .hasToString("{\"ok\":true}");
+    assertThat(client.awaitReply("b", 2, JsonNode.class, Duration.ZERO).state())
+        .isEqualTo(Reply.State.NONE);
   }
 
   @Test

@@ -46,10 +46,17 @@ public record ApiRequest(
     return withBody(JSON_TYPE, ApiClient.formatJson(json).getBytes(UTF_8));
   }
 
-  /** Asks the node to wait up to {@code wait} for the run to close. */
+  /** Asks the node to wait up to {@code wait} for the run to close, or for a reply. */
   public ApiRequest withWait(Duration wait) {
-    return new ApiRequest(method, target, contentType, body, wait)
-        .withParameter("waitMs", wait.toMillis());
+    return withWait("waitMs", wait);
+  }
+
+  /** Adds {@code wait} as {@code parameter}, unless it is null. */
+  public ApiRequest withWait(String parameter, @Nullable Duration wait) {
+    return wait == null
+        ? this
+        : new ApiRequest(method, target, contentType, body, wait)
+            .withParameter(parameter, wait.toMillis());
   }
 
   /** Periods are encoded too, so that no proxy takes the IDs "." and ".." for path steps. */

@@ -6,6 +6,7 @@ import dev.mailrun.cli.common.ExitCode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +48,12 @@ public final class SendCommand extends ClientCommand {
       description = "Start the run with this workflow if it does not exist.")
   private @Nullable String startWorkflow;
 
+  @Option(
+      names = "--reply-wait",
+      paramLabel = "DURATION",
+      description = "Wait up to this long, at most 5m, for the handler's reply.")
+  private @Nullable Duration replyWait;
+
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     byte[] payload = PayloadSource.readPayload(text, file);
@@ -57,6 +64,7 @@ public final class SendCommand extends ClientCommand {
         ApiRequest.of("POST", "v1", "runs", runId, "events", name)
             .withParameter("referenceId", referenceId)
             .withParameter("startWorkflow", startWorkflow)
+            .withWait("replyWaitMs", replyWait)
             .withBody(contentType, payload);
     try {
       return ((ObjectNode) client.call(request)).put("referenceId", referenceId);
@@ -76,6 +84,9 @@ public final class SendCommand extends ClientCommand {
   @Override
   void printText(JsonNode answer, PrintWriter output) {
     output.println(formatOutcome(answer));
+    if (answer.has("replyState")) {
+      output.println(ReplyCommand.formatReply(answer));
+    }
   }
 
   static String formatOutcome(JsonNode answer) {

@@ -5,6 +5,7 @@ import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.TypeToken;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event that the run has read. The payload is decoded on demand, so a replay does not pay for
@@ -45,6 +46,13 @@ public non-sealed interface Received<T> extends WaitOutcome<T> {
 
   /** Does the same as {@link #payloadAs(Class)} for a generic type. */
   <U> U payloadAs(TypeToken<U> type);
+
+  /**
+   * Answers the sender, who gets {@code value} once the handler's next wait, step or result has
+   * made it durable. Only the first reply to an event counts. Like a call of the context, this
+   * cannot be used inside a step. A value above 1 MiB parks the run.
+   */
+  void reply(@Nullable Object value);
 
   /** Returns whether the event has the name of {@code key}. */
   default boolean matches(EventKey<?> key) {

@@ -34,6 +34,10 @@ public final class ItemPrefetch {
     this.expectedBytes = handle.estimateItemBytes();
   }
 
+  public Consumer<Run> getOperation() {
+    return operation;
+  }
+
   /** Returns an estimate of the bytes that {@link #readItems} loads. It is not a bound. */
   public long getExpectedBytes() {
     return expectedBytes;

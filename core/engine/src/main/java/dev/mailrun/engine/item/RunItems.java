@@ -25,7 +25,8 @@ public final class RunItems {
     EXTERNAL_VALUE(6, Table.PAYLOADS),
     BLOCK_GROUP(7, Table.PAYLOADS),
     EVENT_PAGE(8, Table.OVERFLOW),
-    FINGERPRINT_BUCKET(9, Table.PAYLOADS);
+    FINGERPRINT_BUCKET(9, Table.PAYLOADS),
+    REPLY_PAGE(12, Table.PAYLOADS);
 
     private final byte formatId;
     private final Table table;

@@ -20,6 +20,7 @@ import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.reply.Replies;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
@@ -152,6 +153,7 @@ public final class Lifecycle {
     long now = context.now();
     context.upgrader().recoverLastRead(run, context);
     KeySchemes.recordContinueAsNew(run, context);
+    Replies.recordContinueAsNew(run, now);
     if (context.rules().discardsObsoleteOutcomes()) {
       Children.recordContinueAsNew(run);
     }

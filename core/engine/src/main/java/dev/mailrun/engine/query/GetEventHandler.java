@@ -1,7 +1,5 @@
 package dev.mailrun.engine.query;
 
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
-
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.Query;
@@ -13,9 +11,7 @@ public final class GetEventHandler implements RunQueryHandler {
   public void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result) {
     long sequence = query.getGetEvent().getSequence();
     if (sequence < 1 || sequence > run.mailbox.getEventCount()) {
-      result
-          .setCode(RESULT_CODE_EVENT_NOT_FOUND)
-          .setMessage("The run has no event with sequence " + sequence);
+      RunQueries.setEventNotFound(result, sequence);
     } else {
       result.addEvents(
           RunQueries.describeEvent(run, sequence, run.mailbox.getEvent(sequence), true));

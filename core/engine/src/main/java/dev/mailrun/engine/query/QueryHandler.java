@@ -9,7 +9,7 @@ public sealed interface QueryHandler permits RunQueryHandler, ListingHandler {
     return Permission.READ;
   }
 
-  default boolean isPermitted(Permission permission) {
+  default boolean isPermitted(Permission permission, Query query) {
     return permission == getPermission();
   }
 

@@ -14,7 +14,7 @@ import java.util.List;
 /** Reads a page of the history, which workers also need for a replay. */
 public final class ReadHistoryHandler implements RunQueryHandler {
   @Override
-  public boolean isPermitted(Permission permission) {
+  public boolean isPermitted(Permission permission, Query query) {
     return permission == Permission.READ || permission == Permission.WORKER;
   }
 

@@ -1,6 +1,7 @@
 package dev.mailrun.engine.query;
 
 import static dev.mailrun.engine.format.Cancellation.CANCELLATION_NONE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
@@ -12,6 +13,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.Scopes;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunDescription;
 
 /** Describes runs and events for the handlers of queries. */
@@ -90,6 +92,12 @@ final class RunQueries {
       description.setDeadLetter(DeadLetters.describeDeadLetter(run, sequence, event));
     }
     return description.setState(state).setAcknowledged(event.getAcknowledged());
+  }
+
+  static void setEventNotFound(QueryResult.Builder result, long sequence) {
+    result
+        .setCode(RESULT_CODE_EVENT_NOT_FOUND)
+        .setMessage("The run has no event with sequence " + sequence);
   }
 
   private static void addPayloads(Run run, RunDescription.Builder description) {

@@ -11,6 +11,7 @@ import dev.mailrun.engine.history.History;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.engine.item.RecordCodec;
+import dev.mailrun.engine.item.ReplyList;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.mailbox.EventList;
 import dev.mailrun.engine.mailbox.Mailbox;
@@ -28,11 +29,13 @@ public final class Run {
   public final EventList events;
   public final Mailbox mailbox;
   public final History history;
+  private final RunItems items;
 
   private Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.runId = runId;
     this.record = record;
     this.limits = limits;
+    this.items = items;
     this.payloads = new PayloadStore(record, items, limits);
     this.events = new EventList(record, items, payloads, limits);
     var groups = new BlockGroups(record, items, limits.seal());
@@ -49,6 +52,10 @@ public final class Run {
 
   public static Run decode(String runId, byte[] encoded, RunItems items, InlineLimits limits) {
     return new Run(runId, RecordCodec.decodeRecord(encoded), items, limits);
+  }
+
+  public ReplyList openReplies() {
+    return new ReplyList(record, items, payloads);
   }
 
   public byte[] encode() {
@@ -89,7 +96,8 @@ public final class Run {
 
   private boolean hasSealedItems() {
     return record.getSealedOrBuilder().getEndGroup() > 0
-        || record.getSealedOrBuilder().getPagedEventCount() > 0;
+        || record.getSealedOrBuilder().getPagedEventCount() > 0
+        || ReplyList.hasStoredPages(record);
   }
 
   public boolean isClosed() {

@@ -11,6 +11,7 @@ import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.lifecycle.StartConflicts;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.reply.Replies;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.CommandResult;
@@ -39,7 +40,7 @@ public final class Retention {
     long purgeAt =
         hasUnfinishedWork(run)
             ? Math.min(getPurgeTime(run), context.now())
-            : computeExpiryTime(run, context);
+            : Math.min(computeExpiryTime(run, context), Replies.getRemovalTime(run));
     if (purgeAt == Long.MAX_VALUE) {
       record.clearPurgeAt();
     } else {
@@ -72,6 +73,7 @@ public final class Retention {
     }
     boolean touchesItems =
         run.isClosed()
+            || Replies.getRemovalTime(run) != Long.MAX_VALUE
             || run.history.hasDiscarded()
             || LastReads.hasObsoleteDrainedEvents(run)
             || Children.hasObsoleteOutcomes(run);
@@ -107,7 +109,10 @@ public final class Retention {
     } else {
       Sealer.sealStoredItems(run);
     }
-    if (!record.getHistoryPurged() || run.history.hasDiscarded()) {
+    Replies.removeDueReplies(run, MAX_ITEMS_PER_STAGE, now);
+    if (!record.getHistoryPurged()
+        || run.history.hasDiscarded()
+        || Replies.hasUnpurgedReplies(run)) {
       return false;
     }
     if (!record.getDeleting() && now < computeExpiryTime(run, context)) {
@@ -122,6 +127,7 @@ public final class Retention {
         || Sealer.hasDueItems(run)
         || run.record.getDeleting()
         || hasUnpurgedPayloads(run)
+        || Replies.hasUnpurgedReplies(run)
         || LastReads.hasObsoleteDrainedEvents(run)
         || Children.hasObsoleteOutcomes(run)
         || UnreadEvents.isSearchingForForward(run);

@@ -18,6 +18,7 @@ import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.reply.Replies;
 import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Command;
@@ -55,6 +56,9 @@ public final class Sends {
     CommandResult result = storeEvent(run, command, isNewRun, context);
     if (endsForwarding(send, context) && !DeliveryRules.isFenced(result)) {
       run.record.clearAwaitingForwards();
+    }
+    if (send.getAwaitsReply()) {
+      result = Replies.addAddress(result, run, send);
     }
     boolean isFromClient = !isRunToRun(send) && targetInstanceId == 0;
     return isFromClient ? Retention.addRemainingRetention(result, run, context) : result;

@@ -10,6 +10,7 @@ import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.reply.RepliedEvents;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
@@ -25,6 +26,24 @@ final class CommitPrefetches {
   private CommitPrefetches() {}
 
   static @Nullable ItemPrefetch createPrefetch(
+      RunHandle handle, CommitTask commit, LogContext context) {
+    ItemPrefetch others = createEndPrefetch(handle, commit, context);
+    List<Long> sequences = RepliedEvents.listSequences(commit);
+    Run run = sequences.isEmpty() ? null : handle.getRun();
+    if (run == null || sequences.stream().allMatch(run.events::isInline)) {
+      return others;
+    }
+    return handle.createSpilledPrefetch(
+        copy -> {
+          sequences.stream().filter(copy.mailbox::hasEvent).forEach(copy.mailbox::getEvent);
+          if (others != null) {
+            others.getOperation().accept(copy);
+          }
+        });
+  }
+
+  /** Covers the last entry of {@code commit}, or its end of the generation. */
+  private static @Nullable ItemPrefetch createEndPrefetch(
       RunHandle handle, CommitTask commit, LogContext context) {
     if (commit.hasFail() || commit.hasContinueAsNew()) {
       Run run = handle.getRun();

@@ -65,6 +65,7 @@ final class CommitValidator {
       case MARKER -> {
         checkText("The marker name", entry.getMarker().getName(), Limits.MAX_NAME_BYTES);
         checkFailure(entry.getMarker().getFailure());
+        Markers.validateMarker(entry.getMarker());
         check(
             entry.getMarker().getCompletedSteps().getSerializedSize() <= EventReads.MAX_STEPS_BYTES,
             "completedSteps exceeds " + EventReads.MAX_STEPS_BYTES + " bytes");

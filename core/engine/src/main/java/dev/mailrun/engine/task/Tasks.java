@@ -239,7 +239,7 @@ public final class Tasks {
       }
       case START_CHILD, SEND_EVENT -> Outbox.openDelivery(run, entry, context);
       default -> {
-        run.history.append(entry.toBuilder(), List.of(), context.now());
+        run.history.append(Markers.applyMarker(run, entry, context), List.of(), context.now());
         LastReads.recordStep(run, entry.getStep());
         DeadLetters.recordDecodeFailure(run, entry.getMarker(), context);
         Scopes.indexRecord(run, entry.getMarker());

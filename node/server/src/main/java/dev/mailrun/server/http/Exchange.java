@@ -1,5 +1,6 @@
 package dev.mailrun.server.http;
 
+import dev.mailrun.protocol.Limits;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -98,7 +99,13 @@ public final class Exchange {
   }
 
   boolean isLongPoll() {
-    return route.method().equals(HttpMethod.GET) && getQueryNumber("waitMs", 0) > 0;
+    return getWaitMillis(route.method().equals(HttpMethod.GET) ? "waitMs" : ReplyWaits.PARAMETER)
+        > 0;
+  }
+
+  /** Returns the query parameter {@code name} as the wait of a long poll, or 0 if it is absent. */
+  int getWaitMillis(String name) {
+    return (int) Math.min(getQueryNumber(name, 0), Limits.MAX_WAIT_MILLIS);
   }
 
   /** Sets the action that ends the work for this request, and answers it, if its client leaves. */

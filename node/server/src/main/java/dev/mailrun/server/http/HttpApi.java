@@ -3,6 +3,7 @@ package dev.mailrun.server.http;
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.server.partition.BackupSession;
@@ -45,7 +46,7 @@ public final class HttpApi {
     @Override
     public Runnable query(Query query, Consumer<QueryResult> callback) {
       return client.query(
-          query, timeout.plusMillis(query.getDescribe().getWaitMs()).toNanos(), callback);
+          query, timeout.plusMillis(Queries.getWaitMillis(query)).toNanos(), callback);
     }
   }
 

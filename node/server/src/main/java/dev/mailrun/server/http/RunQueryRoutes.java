@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.GetEvent;
+import dev.mailrun.protocol.GetReply;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
@@ -21,7 +22,6 @@ import java.util.List;
 
 /** The routes that read one run: its status, mailbox, payloads and history. */
 final class RunQueryRoutes {
-  private static final int MAX_WAIT_MILLIS = 300_000;
 
   private final RunService runs;
 
@@ -36,13 +36,15 @@ final class RunQueryRoutes {
         Route.of(GET, "/v1/runs/{runId}/events", Permission.READ, this::listEvents).withPaging(),
         Route.of(
             GET, "/v1/runs/{runId}/events/{sequence}/payload", Permission.READ, this::readPayload),
+        Route.of(GET, "/v1/runs/{runId}/events/{sequence}/reply", Permission.READ, this::readReply)
+            .withQueryParameters("waitMs"),
         Route.of(GET, "/v1/runs/{runId}/history", Permission.READ, this::readHistory)
             .withPaging()
             .withQueryParameters("export", "payloads"));
   }
 
   private void describeRun(Exchange exchange) {
-    int waitMillis = (int) Math.min(exchange.getQueryNumber("waitMs", 0), MAX_WAIT_MILLIS);
+    int waitMillis = exchange.getWaitMillis("waitMs");
     answerQuery(
         exchange,
         createQuery(exchange).setDescribe(DescribeRun.newBuilder().setWaitMs(waitMillis)),
@@ -105,6 +107,14 @@ final class RunQueryRoutes {
             exchange,
             result ->
                 exchange.respond(Payloads.createResponse(requirePayload(result.getEvents(0))))));
+  }
+
+  private void readReply(Exchange exchange) {
+    var getReply =
+        GetReply.newBuilder()
+            .setSequence(exchange.getPathNumber("{sequence}"))
+            .setWaitMs(exchange.getWaitMillis("waitMs"));
+    answerQuery(exchange, createQuery(exchange).setGetReply(getReply), ReplyWaits::writeReply);
   }
 
   /** Returns the query for the event that the path names with {runId} and {sequence}. */

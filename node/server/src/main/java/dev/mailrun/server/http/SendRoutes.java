@@ -35,7 +35,11 @@ final class SendRoutes {
                 Permission.SEND,
                 this::handleSend)
             .withQueryParameters(
-                "referenceId", "referenceHeader", "referencePointer", "startWorkflow")
+                "referenceId",
+                "referenceHeader",
+                "referencePointer",
+                "startWorkflow",
+                ReplyWaits.PARAMETER)
             .withAdmission(this::admitSend)
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES));
   }
@@ -72,19 +76,28 @@ final class SendRoutes {
         SendEvent.newBuilder()
             .setName(name)
             .setReferenceId(referenceId)
-            .setPayload(Payloads.readPayload(exchange));
+            .setPayload(Payloads.readPayload(exchange))
+            .setAwaitsReply(ReplyWaits.isRequested(exchange));
     if (startWorkflow != null) {
       send.setStart(
           StartRun.newBuilder().setWorkflow(Utf8.checkName(startWorkflow, "startWorkflow")));
     }
     runs.submit(
         Command.newBuilder().setRunId(runId).setSend(send).build(),
-        exchange.guard(
-            result ->
-                exchange.respond(
-                    generated
-                        ? describeGeneratedSend(result, referenceId)
-                        : describeSend(result, referenceId))));
+        exchange.guard(result -> answerSend(exchange, result, referenceId, generated)));
+  }
+
+  private void answerSend(
+      Exchange exchange, CommandResult result, String referenceId, boolean generated) {
+    String generatedId = generated ? referenceId : null;
+    if (result.getSequence() != 0 && ReplyWaits.isRequested(exchange)) {
+      ReplyWaits.answerSend(
+          runs, exchange, result, reply -> describeStoredEvent(result, generatedId, reply));
+    } else if (result.getSequence() != 0 && generated) {
+      exchange.respond(describeStoredEvent(result, generatedId, _ -> {}));
+    } else {
+      exchange.respond(describeSend(result, referenceId));
+    }
   }
 
   static Response describeSend(CommandResult result, String referenceId) {
@@ -96,15 +109,7 @@ final class SendRoutes {
             HttpHeaderValues.APPLICATION_JSON,
             body.getBytes(StandardCharsets.US_ASCII));
       }
-      case RESULT_CODE_DUPLICATE ->
-          Response.json(
-              HttpResponseStatus.OK,
-              json -> {
-                json.writeStringField("outcome", "duplicate");
-                json.writeNumberField("sequence", result.getSequence());
-                RunJson.writeConflict(json, result);
-                RunJson.writeStatus(json, "runStatus", result.getRunStatus());
-              });
+      case RESULT_CODE_DUPLICATE -> describeStoredEvent(result, null, _ -> {});
       default ->
           Problem.fromResult(result.getCode(), result.getMessage())
               .withMember("referenceId", referenceId)
@@ -113,17 +118,22 @@ final class SendRoutes {
   }
 
   /** The duplicate of a generated ID is the node's own retry, so the sender sees "accepted". */
-  private static Response describeGeneratedSend(CommandResult result, String referenceId) {
-    if (result.getCode() != ResultCode.RESULT_CODE_ACCEPTED
-        && result.getCode() != ResultCode.RESULT_CODE_DUPLICATE) {
-      return describeSend(result, referenceId);
-    }
+  private static Response describeStoredEvent(
+      CommandResult result, @Nullable String generatedId, Json.FieldWriter moreFields) {
+    boolean isDuplicate =
+        result.getCode() == ResultCode.RESULT_CODE_DUPLICATE && generatedId == null;
     return Response.json(
-        HttpResponseStatus.ACCEPTED,
+        isDuplicate ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED,
         json -> {
-          json.writeStringField("outcome", "accepted");
+          json.writeStringField("outcome", isDuplicate ? "duplicate" : "accepted");
           json.writeNumberField("sequence", result.getSequence());
-          json.writeStringField("referenceId", referenceId);
+          if (isDuplicate) {
+            RunJson.writeConflict(json, result);
+            RunJson.writeStatus(json, "runStatus", result.getRunStatus());
+          } else if (generatedId != null) {
+            json.writeStringField("referenceId", generatedId);
+          }
+          moreFields.write(json);
         });
   }
 

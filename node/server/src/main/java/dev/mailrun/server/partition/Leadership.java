@@ -9,6 +9,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -262,12 +263,14 @@ public final class Leadership {
     return proposal;
   }
 
-  void handleEffects(RunHandle run, CommandEffects effects, long expiredDeadline) {
+  void handleEffects(RunHandle run, Command command, CommandEffects effects, long expiredDeadline) {
     for (Table index : effects.dueIndexes()) {
       announceEntry(index, run, expiredDeadline);
     }
     if (effects.closedRun()) {
       reader.onRunClosed(run.getRunId());
+    } else if (command.hasCommit() && effects.result().getCode() == ResultCode.RESULT_CODE_OK) {
+      reader.onCommit(run.getRunId(), command.getCommit());
     }
   }
 

@@ -187,7 +187,7 @@ public final class Partition implements StateMachine.Reloadable {
         dependencies.recordCompletion(command.getCompleteDelivery());
       }
       if (leadership != null) {
-        leadership.handleEffects(run, effects, expiredDeadline);
+        leadership.handleEffects(run, command, effects, expiredDeadline);
       }
       if (proposal != null) {
         proposal

@@ -1,5 +1,7 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.reply.RepliedEvents;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,7 +17,10 @@ final class PartitionReader {
   private final Replica replica;
   private final BooleanSupplier isLeader;
   private final BooleanSupplier isRefusing;
-  private final Map<String, Set<Runnable>> closeListenersByRunId = new LinkedHashMap<>();
+
+  /** By run ID, and by the sequence of the event whose reply a listener awaits, or 0. */
+  private final Map<String, Map<Long, Set<Runnable>>> listenersByRunId = new LinkedHashMap<>();
+
   private List<Runnable> awaitingCheckpointStart = new ArrayList<>();
   private List<Runnable> awaitingCheckpointStored = new ArrayList<>();
 
@@ -52,21 +57,43 @@ final class PartitionReader {
     replica.requestCheckpoint();
   }
 
-  /** Runs {@code listener} when the run closes, or the leadership ends. */
-  void addCloseListener(String runId, Runnable listener) {
-    closeListenersByRunId.computeIfAbsent(runId, _ -> new LinkedHashSet<>()).add(listener);
+  /**
+   * Runs {@code listener} when the run replies to its event with {@code sequence}, which may be 0,
+   * when it closes, or when the leadership ends.
+   */
+  void addListener(String runId, long sequence, Runnable listener) {
+    listenersByRunId
+        .computeIfAbsent(runId, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(sequence, _ -> new LinkedHashSet<>())
+        .add(listener);
   }
 
-  void removeCloseListener(String runId, Runnable listener) {
-    closeListenersByRunId.computeIfPresent(
-        runId,
-        (_, listeners) -> listeners.remove(listener) && listeners.isEmpty() ? null : listeners);
+  void removeListener(String runId, long sequence, Runnable listener) {
+    Map<Long, Set<Runnable>> listenersBySequence = listenersByRunId.get(runId);
+    if (listenersBySequence != null) {
+      listenersBySequence.computeIfPresent(
+          sequence,
+          (_, listeners) -> listeners.remove(listener) && listeners.isEmpty() ? null : listeners);
+      if (listenersBySequence.isEmpty()) {
+        listenersByRunId.remove(runId);
+      }
+    }
+  }
+
+  /** Reports an applied commit. A listener that this runs must remove itself. */
+  void onCommit(String runId, CommitTask commit) {
+    Map<Long, Set<Runnable>> listenersBySequence = listenersByRunId.get(runId);
+    if (listenersBySequence != null) {
+      for (long sequence : RepliedEvents.listSequences(commit)) {
+        List.copyOf(listenersBySequence.getOrDefault(sequence, Set.of())).forEach(Runnable::run);
+      }
+    }
   }
 
   void onRunClosed(String runId) {
-    Set<Runnable> listeners = closeListenersByRunId.remove(runId);
-    if (listeners != null) {
-      listeners.forEach(Runnable::run);
+    Map<Long, Set<Runnable>> listenersBySequence = listenersByRunId.remove(runId);
+    if (listenersBySequence != null) {
+      listenersBySequence.values().forEach(listeners -> listeners.forEach(Runnable::run));
     }
   }
 
@@ -82,7 +109,7 @@ final class PartitionReader {
   }
 
   void abort() {
-    List.copyOf(closeListenersByRunId.keySet()).forEach(this::onRunClosed);
+    List.copyOf(listenersByRunId.keySet()).forEach(this::onRunClosed);
     onCheckpointStart();
     onCheckpointStored();
   }

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One linearizable query on a leader. Its callback runs exactly once.
  *
- * <p>A query is suspended while it waits for its run to close, or for its caller to read earlier
- * results. It then holds neither its run nor any loaded value, and starts again when it resumes.
+ * <p>A query is suspended while it waits for a reply or the end of its run, or for its caller to
+ * read earlier results. It then holds neither its run nor any loaded value, and starts again when
+ * it resumes.
  */
 public final class QueryExecution {
   private static final QueryResult NOT_LEADER = Results.toQueryResult(NodeResults.NOT_LEADER);
@@ -39,7 +40,9 @@ public final class QueryExecution {
   private final Query query;
   private final QueryCaller caller;
   private final Consumer<QueryResult> callback;
-  private final Runnable resumeListener = this::resume;
+  private final Runnable resumeListener = this::restart;
+  private final Runnable changeListener = this::continueAfterChange;
+
   private int waitMillis;
   private boolean cancelled;
 
@@ -53,7 +56,7 @@ public final class QueryExecution {
     this.query = query;
     this.caller = caller;
     this.callback = callback;
-    waitMillis = query.getDescribe().getWaitMs();
+    waitMillis = Queries.getWaitMillis(query);
   }
 
   public void start() {
@@ -149,13 +152,25 @@ public final class QueryExecution {
             });
   }
 
-  private boolean mustAwaitClose(RunHandle run) {
+  private boolean mayWait(RunHandle run) {
     return waitMillis > 0 && leadership.isActive() && !cancelled && run.exists() && !run.isClosed();
   }
 
+  private boolean mustAwaitClose(RunHandle run) {
+    return query.hasDescribe() && mayWait(run);
+  }
+
+  private boolean mustAwaitReply(RunHandle run) {
+    return query.hasGetReply()
+        && mayWait(run)
+        && Queries.isPending(leadership.getEngine().query(run, query));
+  }
+
   private void finishRead(RunHandle run) {
-    if (mustAwaitClose(run)) {
-      leadership.getReader().addCloseListener(query.getRunId(), resumeListener);
+    if (mustAwaitClose(run) || mustAwaitReply(run)) {
+      leadership
+          .getReader()
+          .addListener(query.getRunId(), query.getGetReply().getSequence(), changeListener);
       suspend(waitMillis, resumeListener);
     } else {
       continueWith(() -> answerQuery(run));
@@ -189,10 +204,19 @@ public final class QueryExecution {
         leadership.getContext().loop().schedule(MILLISECONDS.toNanos(timeoutMillis), onTimeout);
   }
 
-  private void resume() {
+  private void restart() {
+    resume(this::start);
+  }
+
+  /** The leadership was confirmed before the wait, and the change that ends it is committed. */
+  private void continueAfterChange() {
+    resume(() -> onConfirmation(leadership.isActive()));
+  }
+
+  private void resume(Runnable step) {
     if (endSuspension()) {
       // The caller may be in the middle of applying an entry.
-      leadership.getContext().loop().execute(this::start);
+      leadership.getContext().loop().execute(step);
     }
   }
 
@@ -204,7 +228,9 @@ public final class QueryExecution {
     timeout.cancel();
     timeout = null;
     caller.removeWritableListener(resumeListener);
-    leadership.getReader().removeCloseListener(query.getRunId(), resumeListener);
+    leadership
+        .getReader()
+        .removeListener(query.getRunId(), query.getGetReply().getSequence(), changeListener);
     return true;
   }
 }

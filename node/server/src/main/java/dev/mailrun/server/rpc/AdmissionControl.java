@@ -40,7 +40,9 @@ public final class AdmissionControl {
     context
         .metrics()
         .addGauge(
-            "mailrun.long.polls", "Queries that wait for a run to close", () -> waitingReadCount);
+            "mailrun.long.polls",
+            "Queries that wait for a reply or for a run to close",
+            () -> waitingReadCount);
   }
 
   /**
@@ -67,22 +69,22 @@ public final class AdmissionControl {
   }
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */
-  boolean admitRead(boolean waitsForClose) {
-    if (waitsForClose
+  boolean admitRead(boolean isLongPoll) {
+    if (isLongPoll
         ? waitingReadCount >= limits.maxLongPollCount()
         : readCount >= limits.maxQueryCount()) {
       return false;
     }
-    countRead(waitsForClose, 1);
+    countRead(isLongPoll, 1);
     return true;
   }
 
-  void releaseRead(boolean waitsForClose) {
-    countRead(waitsForClose, -1);
+  void releaseRead(boolean isLongPoll) {
+    countRead(isLongPoll, -1);
   }
 
-  private void countRead(boolean waitsForClose, int change) {
-    if (waitsForClose) {
+  private void countRead(boolean isLongPoll, int change) {
+    if (isLongPoll) {
       waitingReadCount += change;
     } else {
       readCount += change;

@@ -271,8 +271,12 @@ public final class RequestHandler {
     if (leadership == null) {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
-    boolean waitsForClose = query.getDescribe().getWaitMs() > 0;
-    if (!admission.admitRead(waitsForClose)) {
+    boolean hasWait = Queries.getWaitMillis(query) > 0;
+    boolean isLongPoll = hasWait && admission.admitRead(true);
+    // Requests that no handler answers can fill the limit of long polls. A reply that exists needs
+    // no wait, so it is still read.
+    boolean isWaitRefused = hasWait && !isLongPoll;
+    if (!isLongPoll && ((isWaitRefused && !query.hasGetReply()) || !admission.admitRead(false))) {
       return NodeResults.OVERLOADED;
     }
     // The callback must not keep the request, of which only the query is needed.
@@ -281,10 +285,11 @@ public final class RequestHandler {
     Consumer<QueryResult> onResult =
         result -> {
           session.endQuery(requestId);
-          admission.releaseRead(waitsForClose);
+          admission.releaseRead(isLongPoll);
           if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
             responder.accept(NodeResults.NOT_LEADER);
-          } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
+          } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED
+              || (isWaitRefused && Queries.isPending(result))) {
             responder.accept(NodeResults.OVERLOADED);
           } else if (result.hasReceiver() && partitions.getDeliveryGate().isBlocked()) {
             responder.accept(NodeResults.DELIVERIES_BLOCKED);
@@ -292,7 +297,8 @@ public final class RequestHandler {
             session.respond(Response.newBuilder().setId(requestId).setQueryResult(result).build());
           }
         };
-    session.startQuery(requestId, new QueryExecution(leadership, query, session, onResult));
+    Query admitted = isWaitRefused ? Queries.withWaitMillis(query, 0) : query;
+    session.startQuery(requestId, new QueryExecution(leadership, admitted, session, onResult));
     return null;
   }
 

@@ -125,6 +125,10 @@ paths:
           in: query
           description: Starts the run with this workflow if it does not exist.
           schema: {type: string}
+        - name: replyWaitMs
+          in: query
+          description: Adds replyState and reply to the answer, and waits up to this long, at most 300,000, for them.
+          schema: {type: integer, minimum: 0}
       requestBody:
         description: Up to 1 MiB, stored byte for byte with its content type.
         content: {"*/*": {}}
@@ -208,6 +212,26 @@ paths:
           content: {"*/*": {}}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/events/{sequence}/reply:
+    get:
+      operationId: readReply
+      summary: Read the handler's reply to an event
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/runId"
+        - $ref: "#/components/parameters/sequence"
+        - name: waitMs
+          in: query
+          description: Waits up to this long, at most 300,000, while the reply is pending.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: The state of the reply.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Reply"}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/runs/{runId}/history:
     get:
@@ -943,6 +967,10 @@ components:
         outcome: {const: accepted}
         sequence: {type: integer}
         referenceId: {type: string, description: Present if the node generated it.}
+        replyState: {$ref: "#/components/schemas/ReplyState"}
+        reply: {}
+        replyBase64: {type: string}
+        replyContentType: {type: string}
     Duplicate:
       type: object
       required: [outcome, sequence, conflict, runStatus]
@@ -952,6 +980,22 @@ components:
         conflict: {type: boolean, description: The name or payload differs from the original.}
         conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
         runStatus: {$ref: "#/components/schemas/RunStatus"}
+        replyState: {$ref: "#/components/schemas/ReplyState"}
+        reply: {}
+        replyBase64: {type: string}
+        replyContentType: {type: string}
+    ReplyState:
+      type: string
+      description: none means that the run closed without a reply, and expired that the reply has been removed.
+      enum: [replied, pending, none, expired]
+    Reply:
+      type: object
+      required: [replyState, reply]
+      properties:
+        replyState: {$ref: "#/components/schemas/ReplyState"}
+        reply: {description: Null unless the state is replied and the reply is JSON.}
+        replyBase64: {type: string}
+        replyContentType: {type: string}
     Failure:
       type: object
       required: [type, message]
@@ -1113,7 +1157,7 @@ components:
         retriedStep: {type: string}
         kind:
           type: string
-          enum: [time, random, version, decode_failure, cancellation_check, step_start]
+          enum: [time, random, version, decode_failure, cancellation_check, step_start, reply]
         value: {type: integer}
         runId: {type: string}
         workflow: {type: string}

@@ -112,7 +112,7 @@ interface Call {
     OfQuery(Query query, long nowNanos, Consumer<QueryResult> callback) {
       this.query = query;
       this.callback = callback;
-      this.waitEndNanos = nowNanos + MILLISECONDS.toNanos(query.getDescribe().getWaitMs());
+      this.waitEndNanos = nowNanos + MILLISECONDS.toNanos(Queries.getWaitMillis(query));
     }
 
     @Override
@@ -123,19 +123,18 @@ interface Call {
     @Override
     public Request.Builder createRequest(long nowNanos, boolean isProbe) {
       Request.Builder request = Request.newBuilder().setQuery(query);
-      if (query.getDescribe().getWaitMs() > 0) {
+      if (Queries.getWaitMillis(query) > 0) {
         long waitMillis =
             Math.ceilDiv(Math.max(waitEndNanos - nowNanos, 0), MILLISECONDS.toNanos(1));
         waitSkipped = isProbe && waitMillis > 0;
-        request.getQueryBuilder().getDescribeBuilder().setWaitMs(isProbe ? 0 : (int) waitMillis);
+        request.setQuery(Queries.withWaitMillis(query, isProbe ? 0 : (int) waitMillis));
       }
       return request;
     }
 
     @Override
     public boolean isFinal(Response response, boolean inDoubt) {
-      QueryResult result = response.getQueryResult();
-      return !waitSkipped || !result.hasRun() || result.getRun().getClosedAt() != 0;
+      return !waitSkipped || !Queries.isPending(response.getQueryResult());
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -192,7 +193,7 @@ public final class NodeConnection {
   /** Forgets a request. Returns true if that is certain to have prevented its transmission. */
   public boolean cancel(long requestId) {
     Exchange exchange = unanswered.remove(requestId);
-    if (exchange != null && exchange.request().getQuery().getDescribe().getWaitMs() > 0) {
+    if (exchange != null && Queries.getWaitMillis(exchange.request().getQuery()) > 0) {
       editNextFrame().addCancelledRequestIds(requestId);
     }
     return unsent.remove(requestId) != null;

@@ -65,6 +65,10 @@ final class EventDecoder implements ScopedState {
     this.gate = gate;
   }
 
+  ValueConverter getValues() {
+    return values;
+  }
+
   /** Returns whether {@code entry} records an error that was thrown outside of any step. */
   static boolean isHandlerError(HistoryEntry entry) {
     return entry.getMarker().getKind() == MARKER_KIND_DECODE_FAILURE

@@ -5,6 +5,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ScopeRecord;
@@ -277,6 +278,14 @@ final class HistoryCursor implements ScopedState {
                 .setCause(Failures.createDivergence(runId, position, recorded, attempted))
                 .setPark(true)
                 .setUnknownVersion(MarkerRecorder.isVersionMarker(recorded))));
+  }
+
+  /** Parks the run if its partition cannot yet record {@code call}, which is new in version 4. */
+  void requireVersion4(String call) {
+    if (getTask().getStateMachineVersion() <= Limits.MIN_SUPPORTED_VERSION) {
+      String message = call + " needs state machine version 4; upgrade every node first";
+      throw gate.unwind(createFailure(Failures.create("UpgradeRequired", message), true));
+    }
   }
 
   /** Fails the task, so that the node retries it and eventually parks the run. */

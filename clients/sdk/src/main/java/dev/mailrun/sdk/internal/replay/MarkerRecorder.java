@@ -3,10 +3,14 @@ package dev.mailrun.sdk.internal.replay;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
 
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Replays or records the values that a worker chooses, such as times, random seeds and versions.
@@ -34,6 +38,35 @@ final class MarkerRecorder {
     }
     cursor.advance();
     return recorded.getMarker().getValue();
+  }
+
+  void recordReply(MailboxEvent event, Supplier<Payload> encoder) {
+    HistoryEntry attempted =
+        createEntry(MarkerKind.MARKER_KIND_REPLY, event.getName(), event.getSequence());
+    if (!replayAction(attempted, marker -> marker.getValue() == event.getSequence())) {
+      HistoryEntry.Builder entry = attempted.toBuilder();
+      entry.getMarkerBuilder().setReply(encoder.get());
+      cursor.append(entry.build());
+    }
+  }
+
+  /**
+   * Passes the marker of an action that the node applies, or returns false if the action is new.
+   *
+   * @param isSameAction compares a recorded marker that has the kind of {@code attempted}
+   */
+  private boolean replayAction(HistoryEntry attempted, Predicate<MarkerEntry> isSameAction) {
+    HistoryEntry recorded = cursor.peek();
+    if (recorded == null) {
+      cursor.requireVersion4(Failures.describeCall(attempted));
+      return false;
+    }
+    if (recorded.getMarker().getKind() != attempted.getMarker().getKind()
+        || !isSameAction.test(recorded.getMarker())) {
+      throw cursor.diverge(recorded, Failures.describeCall(attempted));
+    }
+    cursor.advance();
+    return true;
   }
 
   /**

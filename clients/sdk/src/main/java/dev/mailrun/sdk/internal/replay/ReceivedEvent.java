@@ -5,6 +5,7 @@ import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.Received;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** A view of a recorded event. */
 record ReceivedEvent<T>(
@@ -45,6 +46,12 @@ record ReceivedEvent<T>(
   @Override
   public <U> U payloadAs(TypeToken<U> payloadType) {
     return decoder.decodeEvent(source, payloadType, payloadType.equals(type));
+  }
+
+  @Override
+  public void reply(@Nullable Object value) {
+    ValueConverter values = decoder.getValues();
+    new MarkerRecorder(values.cursor()).recordReply(event, () -> values.encodeReply(value));
   }
 
   @Override

@@ -109,6 +109,17 @@ record ValueConverter(
     }
   }
 
+  /** A replay skips the encoding, so the handler must not be able to catch its failure. */
+  Payload encodeReply(@Nullable Object value) {
+    checkTransfer("the reply", value);
+    try {
+      return encode("the reply", value, value == null ? Void.class : Object.class);
+    } catch (RuntimeException e) {
+      throw cursor.crash(
+          new IncompatibleValueException("the reply cannot be recorded: " + e.getMessage()));
+    }
+  }
+
   /** Parks the run if {@code value}, which is new, would change on its way to another run. */
   void checkTransfer(String description, @Nullable Object value) {
     String difference =

@@ -1,22 +1,33 @@
 // Shows payloads as text, whatever their content type claims.
 
-import {sendRequest} from './api.js';
+import {requestJson, sendRequest} from './api.js';
 import {createAlert, createElement} from './dom.js';
 import {formatSize} from './format.js';
 
 const MAX_SHOWN_CHARACTERS = 20_000;
 
-/** Returns a disclosure that fetches the payload when it is opened. */
 export function createEventPayload(runId, sequence) {
+  return createLazyDisclosure('Payload', () => fetchPayload(runId, sequence));
+}
+
+export function createEventReply(runId, sequence) {
+  return createLazyDisclosure('Reply', async () => {
+    const answer = await requestJson(['v1', 'runs', runId, 'events', sequence, 'reply']);
+    return answer.replyState === 'replied'
+      ? (createEmbeddedPayload(answer, 'reply') ?? createTextView('null'))
+      : createAlert(`The reply is ${answer.replyState}.`);
+  });
+}
+
+/** Returns a disclosure that fetches its content when it is opened. */
+function createLazyDisclosure(label, fetchContent) {
   const content = createElement('div');
   const ontoggle = async ({newState}) => {
     if (newState === 'open') {
-      content.replaceChildren(
-        await fetchPayload(runId, sequence).catch((error) => createAlert(error.message)),
-      );
+      content.replaceChildren(await fetchContent().catch((error) => createAlert(error.message)));
     }
   };
-  return createElement('details', {ontoggle}, createElement('summary', {}, 'Payload'), content);
+  return createElement('details', {ontoggle}, createElement('summary', {}, label), content);
 }
 
 /** Returns the payload that the API embedded as `field` of `owner`, or null if there is none. */

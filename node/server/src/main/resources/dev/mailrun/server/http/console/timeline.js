@@ -18,6 +18,7 @@ import {
   createDisclosure,
   createEmbeddedPayload,
   createEventPayload,
+  createEventReply,
   createTextView,
 } from './payload.js';
 
@@ -122,7 +123,7 @@ function describeOmissions(run) {
 function mergeItems(run, mailbox, history, reload) {
   const entries = history.items.map((entry) => removeLaterOutcome(run, entry));
   const eventItems = mailbox.items.map((event) => describeEvent(run, event, entries, reload));
-  const entryItems = entries.flatMap(describeEntry);
+  const entryItems = entries.flatMap((entry) => describeEntry(run, entry));
   const getHorizon = (source, items) =>
     source.pageToken === null ? Infinity : (items.at(-1)?.time ?? 0);
   const horizon = Math.min(getHorizon(mailbox, eventItems), getHorizon(history, entryItems));
@@ -168,7 +169,7 @@ function describeEvent(run, event, entries, reload) {
   };
 }
 
-function describeEntry(entry) {
+function describeEntry(run, entry) {
   const item = {time: entry.recordedAt ?? Infinity, lane: 'handler'};
   switch (entry.type) {
     case 'wait':
@@ -209,14 +210,19 @@ function describeEntry(entry) {
     case 'close_mailbox':
       return {...item, title: `Close the mailbox and read ${entry.events.length} events`};
     default:
+      return {...item, ...describeMarker(run, entry)};
+  }
+}
+
+function describeMarker(run, {kind, name, value}) {
+  switch (kind) {
+    case 'reply':
       return {
-        ...item,
-        title: [
-          `Record ${entry.kind} `,
-          createName(entry.name),
-          ` = ${JSON.stringify(entry.value)}`,
-        ],
+        title: [`Reply to #${value} `, createName(name)],
+        details: [createEventReply(run.runId, value)],
       };
+    default:
+      return {title: [`Record ${kind} `, createName(name), ` = ${JSON.stringify(value)}`]};
   }
 }
 
