@@ -31,6 +31,8 @@ Each has a test in `ClassShapeTest`.
 | With both `order_id` and `orderId`, the later key won under Jackson 3's `@JsonNaming` | The Java name is an alias. A parser wrapper now refuses the second key, only in classes for which the codec adds an alias. `@JsonAlias` was exempt, because 0.3.0 accepted both names, until [the check compared values](values-across-the-switch.md#two-names-for-one-field) |
 | A property of a generic value class held a map or an `Integer` | The JVM's signature lacks the type argument, so it is read from Kotlin's metadata. A type parameter or an array there is refused. Refusing every such class would have broken `Validated<String>` |
 | A `JsonNullable` of a map from a client of 0.3.0 had the keys `value` and `present` | The two forms cannot be told apart, so an object that can be either is an error. A map with exactly that form cannot be sent |
+| Lombok's lazy getter of a `long` parked the run | Its `AtomicReference<Object>` got an `Integer`, and now has the getter's type. Ignoring the field as a cache would drop the state of a handwritten class of that shape |
+| A Kotlin `List` by delegation parked the run | It is written as an array, which now becomes the constructor's argument. The first version admitted null elements |
 
 ## Not fixed
 
@@ -39,5 +41,5 @@ All but the last have a test that is expected to fail.
 | Symptom | Why it remains |
 |---|---|
 | An unread event from a client of 0.3.0 passes through a Jackson 3 deserializer or converter that its sender ignored: 1200 became 120000 | An event does not record its sender's rules. The same causes the 13 errors, mostly for value classes in collections and `Duration`. The run's first release is no substitute, because clients of both releases send to old and new runs |
-| Lombok's lazy getter, a Kotlin `List` by delegation, and a list element that wraps null park the run | No small fix |
+| A list element of a value class that wraps null parks the run | The element's deserializer does not know whether its type is nullable |
 | A Kotlin `Regex` as a step result parks an open run of 0.3.0 | Its cache `_options` counts as a change. A new run accepts it |

@@ -10,6 +10,7 @@ import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import dev.mailrun.sdk.internal.migration.EarlierRules;
 import java.io.IOException;
@@ -230,12 +231,14 @@ final class ClassShapeTest {
   }
 
   @Test
-  @ExpectedToFail("Jackson maps the class as a collection, which needs a default constructor")
   void kotlinListByDelegationRoundTrips() {
     var names = new Names(List.of("a"));
 
     assertThat(Json.decodeText(Json.encodeText(names), Names.class).getItems())
         .containsExactly("a");
+    assertRecordable(names);
+    assertThatThrownBy(() -> Json.decodeText("[null]", Names.class))
+        .hasMessageContaining("not nullable");
   }
 
   @Test
@@ -281,9 +284,17 @@ final class ClassShapeTest {
   }
 
   @Test
-  @ExpectedToFail("The cache is an AtomicReference<Object>, which gets an Integer")
   void lazyGetterOfLombokRoundTrips() {
     assertThat(Json.decodeText(Json.encodeText(new Price(5)), Price.class).getGrossCents())
         .isEqualTo(10);
+    assertRecordable(new Price(5));
+    assertThatThrownBy(() -> Json.decodeText("{\"netCents\":5,\"grossCents\":9.5}", Price.class))
+        .hasMessageContaining("field /grossCents");
+  }
+
+  private static void assertRecordable(Object value) {
+    Object copy = Json.decodeText(Json.encodeText(value), value.getClass());
+
+    assertThat(ValueComparison.findDifference(JacksonCodec.DEFAULT, value, copy)).isNull();
   }
 }

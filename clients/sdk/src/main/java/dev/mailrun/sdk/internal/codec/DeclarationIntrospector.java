@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
@@ -11,11 +13,14 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Parameter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +72,37 @@ final class DeclarationIntrospector extends NopAnnotationIntrospector
       Executable creator, Class<? extends Annotation> annotation) {
     return Arrays.stream(creator.getParameters())
         .anyMatch(parameter -> parameter.isAnnotationPresent(annotation));
+  }
+
+  /**
+   * Gives an {@code AtomicReference<Object>} the type of its getter's result. Lombok keeps the
+   * value of a lazy getter in such a field, and casts it.
+   */
+  @Override
+  public JavaType refineDeserializationType(
+      MapperConfig<?> config, Annotated annotated, JavaType type) {
+    if (!(annotated instanceof AnnotatedField field)
+        || !type.hasRawClass(AtomicReference.class)
+        || !type.getContentType().isJavaLangObject()) {
+      return type;
+    }
+    return Arrays.stream(field.getDeclaringClass().getDeclaredMethods())
+        .filter(method -> method.getParameterCount() == 0 && !method.isBridge())
+        .filter(
+            method -> method.getName().matches("(?i)(get|is)?" + Pattern.quote(field.getName())))
+        .filter(
+            method ->
+                method.getReturnType() != void.class
+                    && method.getReturnType() != AtomicReference.class)
+        .findFirst()
+        .map(getter -> field.getTypeContext().resolveType(getter.getGenericReturnType()))
+        .map(
+            result ->
+                result.isPrimitive()
+                    ? config.constructType(ClassUtil.wrapperType(result.getRawClass()))
+                    : result)
+        .map(type::withContentType)
+        .orElse(type);
   }
 
   @Override

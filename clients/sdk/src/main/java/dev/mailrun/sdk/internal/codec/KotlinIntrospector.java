@@ -74,9 +74,15 @@ final class KotlinIntrospector extends NopAnnotationIntrospector
       return null;
     }
     JsonCreator declared = creator.annotated().getAnnotation(JsonCreator.class);
-    return declared != null
-        ? declared.mode()
-        : isImplicitCreator(creator) ? JsonCreator.Mode.PROPERTIES : null;
+    if (declared != null) {
+      return declared.mode();
+    }
+    if (!isImplicitCreator(creator)) {
+      return null;
+    }
+    return KotlinCollections.wrapsCollection(creator)
+        ? JsonCreator.Mode.DELEGATING
+        : JsonCreator.Mode.PROPERTIES;
   }
 
   /**

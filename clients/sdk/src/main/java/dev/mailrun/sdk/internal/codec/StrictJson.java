@@ -126,6 +126,7 @@ public final class StrictJson {
       context.appendAnnotationIntrospector(new KotlinIntrospector());
       context.appendAnnotationIntrospector(new DeclarationIntrospector());
       context.addValueInstantiators(new ConstructorlessInstantiators());
+      context.addValueInstantiators(new KotlinCollections());
       context.addAbstractTypeResolver(new SetTypeResolver());
       // Later modifiers are applied first.
       context.addBeanDeserializerModifier(new AliasConflicts());
