@@ -37,8 +37,8 @@ public final class SharedValues {
   static boolean needsComparison(JsonParser parser, JavaType type) {
     return changedType == null
         && !(parser instanceof CopyingParser)
-        && ThreadRules.isOutsideRuns()
-        && !ExactRecords.isExactType(type.getRawClass());
+        && !ExactRecords.isExactType(type.getRawClass())
+        && ThreadRules.isOutsideRuns();
   }
 
   /** Returns the value of {@code reader}, and compares it with the one under the rules of 0.3.0. */
