@@ -54,6 +54,14 @@ Only a decoding outside of handlers and steps, or in a class initializer, is com
 Inputs, events and step results are never compared. A client's decoding of a result is, so it takes two decodings, and a result with a Kotlin `object` makes the workers of that process ask for the assumption.
 While the cluster has version 3, new runs park too, because a worker of 0.3.0 may get their next task.
 
+One decoding of a record with a list of two records took these times. Each is the best of 10 rounds in a process, for three alternating pairs of processes on four shared cores.
+
+| Decoded | Before, in µs | After, in µs |
+|---|---|---|
+| By the SDK, as an event is | 1.3, 0.9, 0.6 | 1.2, 1.2, 0.6 |
+| By a handler itself, which inspects the stack for a class initializer | 1.3, 0.6, 0.6 | 8.1, 8.0, 8.1 |
+| Outside of runs | 1.1, 0.6, 0.6 | 3.4, 3.4, 3.7 |
+
 ## Limits
 
 A cache that handlers or steps fill for other runs is not seen. It makes a handler nondeterministic under any one release too, unless every run computes the same entry.
