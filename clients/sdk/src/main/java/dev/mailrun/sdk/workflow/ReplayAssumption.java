@@ -5,7 +5,10 @@ package dev.mailrun.sdk.workflow;
  * depends on one parks, and names it. See {@link WorkflowDefinition#withAssumption}.
  */
 public enum ReplayAssumption {
-  /** The run's last worker before the upgrade had the SDK of 0.1.0. */
+  /**
+   * The run's last worker before the upgrade had the SDK of 0.1.0. For a restored run, that is its
+   * last worker in the backup's cluster.
+   */
   LAST_WORKER_WAS_0_1_0,
 
   /** The run's last worker before the upgrade had the SDK of 0.2.0. */

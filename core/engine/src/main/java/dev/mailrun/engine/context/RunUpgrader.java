@@ -68,7 +68,7 @@ public interface RunUpgrader {
     return false;
   }
 
-  /** Returns whether the cursor of a listing of runs is in an order that no longer exists. */
+  /** Returns whether the cursor of a listing of runs may be in an order that no longer exists. */
   default boolean isObsoleteCursor(byte[] position) {
     return false;
   }

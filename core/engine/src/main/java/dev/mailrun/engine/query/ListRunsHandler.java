@@ -52,7 +52,7 @@ public final class ListRunsHandler extends ListingHandler {
     if (context.upgrader().isObsoleteCursor(startKey)) {
       page.setCode(RESULT_CODE_INVALID_ARGUMENT)
           .setMessage(
-              "The page token is from a listing that began on release 0.1.0; list again without it");
+              "pageToken is from a node of an earlier release, and may be in the order of 0.1.0; list again without it");
       return null;
     }
     return new RunListing(store, filter, context.clock(), page).fillPage(keys, startKey);

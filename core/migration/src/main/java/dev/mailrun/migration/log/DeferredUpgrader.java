@@ -35,6 +35,11 @@ final class DeferredUpgrader extends EarlierRunUpgrader {
   }
 
   @Override
+  protected boolean mayHaveVersion1Runs() {
+    return rules.version() < 3 || super.mayHaveVersion1Runs();
+  }
+
+  @Override
   public boolean isReadSearchNeeded(Run run) {
     return rules.version() >= 3 && super.isReadSearchNeeded(run);
   }

@@ -24,8 +24,8 @@ public class EarlierRunUpgrader implements RunUpgrader {
   /** Covers workers that are down for a while, or rarely get a task of this partition. */
   private static final long PROTOCOL_1_EXPIRY_MILLIS = Duration.ofDays(1).toMillis();
 
-  /** Ends the cursors of 0.3.0 in the order of 0.1.0. UTF-8 does not use this byte. */
-  private static final byte KEY_ORDER_SUFFIX = (byte) 0xff;
+  /** From this protocol version, a worker parks a run whose first worker is unknown. */
+  private static final int ASSUMPTION_PROTOCOL_VERSION = 4;
 
   private final RunOrigin origin;
 
@@ -39,7 +39,14 @@ public class EarlierRunUpgrader implements RunUpgrader {
     boolean hasVersion1Letters =
         record.getDeadLetterCount() > 0
             && (record.getFirstDeadLetterSequence() == 0 || origin.mayHaveClosedAtVersion1(record));
-    return storeOrigin(record, hasVersion1Letters);
+    boolean isChanged = storeOrigin(record, hasVersion1Letters);
+    // An earlier worker would select a key scheme, and either can differ from the source's.
+    if (isSourceSchemeUnknown(record)
+        && record.getMinWorkerProtocolVersion() < ASSUMPTION_PROTOCOL_VERSION) {
+      record.setMinWorkerProtocolVersion(ASSUMPTION_PROTOCOL_VERSION);
+      isChanged = true;
+    }
+    return isChanged;
   }
 
   @Override
@@ -92,10 +99,28 @@ public class EarlierRunUpgrader implements RunUpgrader {
   @Override
   public boolean isFirstWorkerUnknown(Run run) {
     RunRecord.Builder record = run.record;
-    return record.getGeneration() > 0
+    return isSourceSchemeUnknown(record)
+        || (record.getGeneration() > 0
+            && record.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
+            && KeySchemes.isUndecided(record)
+            && run.history.getLength() == 0);
+  }
+
+  /**
+   * Returns whether a restored generation without a history has position keys in the backup's
+   * cluster if a worker of 0.1.0 got its task there, and otherwise occurrence keys. Version 2
+   * recorded no decision at the start, and its backups name no builds. The decision of version 3
+   * does not cover a worker of 0.1.0 that attached later.
+   */
+  private boolean isSourceSchemeUnknown(RunRecord.Builder record) {
+    return origin.isRestored()
         && record.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
-        && KeySchemes.isUndecided(record)
-        && run.history.getLength() == 0;
+        && record.getHistoryBytes() == 0
+        && record.getFinalStatusValue() == 0
+        && (KeySchemes.isUndecided(record)
+            || (record.getOccurrenceKeysAllowed()
+                && record.getBackupBuilds().getBuildsList().stream()
+                    .anyMatch(build -> build.getProtocolVersion() < 2)));
   }
 
   /**
@@ -119,15 +144,20 @@ public class EarlierRunUpgrader implements RunUpgrader {
   }
 
   /**
-   * Release 0.1.0 listed a slot by status first, and its cursors are index keys. So are those of
-   * 0.2.0, whose order is the present one. On a partition that has skipped version 2, the cursors
-   * of all later releases have status 0.
+   * Release 0.1.0 listed a slot by status first, and its cursors are index keys. So are most
+   * cursors of 0.2.0 and 0.3.0, whose order is the present one. An index key therefore continues
+   * only where 0.1.0 cannot have listed the runs. The cursors of this release have status 0.
    */
   @Override
   public boolean isObsoleteCursor(byte[] position) {
     return position.length > RunKeys.SLOT_BYTES
         && ListingIndex.decodeStatus(position) != 0
-        && (origin.skippedVersion2() || position[position.length - 1] == KEY_ORDER_SUFFIX);
+        && mayHaveVersion1Runs();
+  }
+
+  /** Neither version 2 nor a backup always records whether version 1 preceded it. */
+  protected boolean mayHaveVersion1Runs() {
+    return origin.hasEarlierRuns() || origin.isRestored();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.mailrun.migration.record;
 
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.PartitionMetadataOrBuilder;
+import dev.mailrun.engine.format.RestorePhase;
 import dev.mailrun.engine.format.RunRecord;
 
 /**
@@ -10,11 +11,16 @@ import dev.mailrun.engine.format.RunRecord;
  * @param skippedVersion2 whether they come directly from version 1, by an upgrade or a restore
  * @param version1EndTime a log time after which version 1 accepted no event, or 0
  * @param version2StartTime the log time at which version 2 followed version 1, or 0 if unknown
+ * @param isRestored whether the partition has loaded a backup, of any version
  */
-public record RunOrigin(boolean skippedVersion2, long version1EndTime, long version2StartTime) {
+public record RunOrigin(
+    boolean skippedVersion2, long version1EndTime, long version2StartTime, boolean isRestored) {
   public static RunOrigin readFrom(PartitionMetadataOrBuilder stored) {
     return new RunOrigin(
-        stored.getSkippedVersion2(), stored.getVersion1EndTime(), stored.getVersion2StartTime());
+        stored.getSkippedVersion2(),
+        stored.getVersion1EndTime(),
+        stored.getVersion2StartTime(),
+        stored.getRestore().getPhase() != RestorePhase.RESTORE_PHASE_NONE);
   }
 
   /** Returns whether the partition may have a run from before version 3. */
