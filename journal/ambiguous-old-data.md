@@ -71,6 +71,60 @@ With a history, the time of its last entry bounds when a task was lost. 0.3.0 us
 run had not failed since, so a run could otherwise take both branches of a change. That was no ambiguity, only a saved read. The
 dispatch of a run without a key scheme now reads the entry; the run's next commit records a scheme.
 
+## A restored run without a history
+
+A lost task of a 0.1.0 worker gives a run position keys, but only the build ledger of its cluster knows of the loss. A restore has no
+ledger, and selected occurrence keys. `RestoredFirstWorkerTest` showed that difference in all 8 combinations of the versions at the
+start and at the backup. So the documented remedy, a new backup after the upgrade, did not help either.
+
+| Option | Result |
+|---|---|
+| Export the ledger's answer | Fixes only backups that this release writes |
+| Park only if the record names a 0.1.0 build | Backups of version 2 name no builds, and the loss can follow the backup |
+| Park only if the backup has other runs of 0.1.0 workers | Narrower, but wrong for the smallest case: one run, whose first task such a worker lost |
+| Park every restored generation that has no history and no decision, or whose record names a 0.1.0 or unknown build | Chosen |
+
+A worker of 0.3.0 cannot park for it, and unlike in a live cluster neither scheme is safe, so the record asks for protocol 4.
+
+**Cost.** In a backup of 0.2.0, a run that no worker had begun parks even if the cluster never ran 0.1.0: the records are equal. The
+fixtures have two such runs in 14. Backups of clusters that began at version 3 have none.
+
+A child or generation that begins after the backup has no record at all, and a 0.1.0 worker may begin it. Parking all descendants
+would have no end. Instead `restore` looks for a history without an inherited scheme or a decision, which only such a worker
+leaves, and then needs `--accept-new-keys`. That is a second pass over backups below version 4. What stays unknowable is a 0.1.0
+worker that left no trace in the backup and begins a later run. The file equals that of a cluster without one, as for any rollback
+that follows a backup, so the only refusal would be that of every backup of 0.2.0 and 0.3.0.
+
+## Page tokens
+
+The cursors of 0.1.0 are index keys in another order, and those of 0.2.0, and mostly of 0.3.0, are the same bytes. They were refused
+only where version 2 was skipped. `ObsoleteCursorTest` got a page for one in 5 other sequences of versions, and after a restore.
+
+Refusing every index key is simplest, since this release writes none. But it would end listings during the rolling upgrade of
+clusters that began with 0.3.0, which have no ambiguity. So they continue there, and are refused in a partition that was restored or has had an
+earlier version. That includes clusters that began with 0.2.0, which do not always record it. In a rolling upgrade of such a cluster, a listing gets 400
+if it stops inside a partition whose leader then changes from 0.3.0 to this release. The suffix by which 0.3.0 marked the old order
+needs no test any more.
+
+## Copies from the switch to version 3
+
+`fork` trusted a map at version 3. But each partition switches later, and 0.3.0 delivers meanwhile. If either side is at version 2, neither
+records a position: `deliveryWithOneSideAtVersion2LeavesNoDependency` shows both copies passing the check without the reception.
+
+| Option | Result, from reasoning |
+|---|---|
+| A partition refuses if its own copy is at version 2 | Incomplete. The early copy can be a receiver at version 3, whose sender was at version 2 and has switched before its own copy |
+| Compare every copy with each partition's last entry of version 2 | 0.3.0 overwrites that time with the start of version 2 in a cluster from 0.1.0. An idle partition also looks like an early copy |
+| Partitions with an earlier origin stay unavailable without a statement | The operator learns it after the directories are rewritten, and a second fork cannot be verified |
+| The command refuses every map at version 3 | Also refuses clusters that began with 0.3.0 |
+| The command refuses a map at version 3 if the node joined at an earlier version | Chosen. No release rewrites the map in the `admission` file at an upgrade |
+
+`--accept-data-loss` would also switch off the check of all later deliveries, so the statement is an option of its own,
+`--copied-after-upgrade`. Nothing in the copies can confirm it.
+
+**Wrong guess.** I expected the same window in a direct upgrade from version 2 to 4, and wrote a test for a gate on deliveries. The
+leader of this release already refuses every command below version 3, so a map at version 4 needs no statement.
+
 ## Tests
 
 `AmbiguousResendTest`, `EarlierEventsTest`, `FailedRunUpgradeTest`, `UnknownFirstWorkerTest`, `CodecVersionTest`, and one test each

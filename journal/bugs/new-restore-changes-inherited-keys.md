@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at b5529c9.
 
-Status: fixed. For the cases at the end, a backup of 0.1.0 needs `--accept-new-keys`, and its workers are [refused](../old-binaries.md).
+Status: fixed. For the cases at the end, a backup of 0.1.0 needs `--accept-new-keys`, and its workers are [refused](../old-binaries.md). A later backup with runs of those workers [needs that option too](../ambiguous-old-data.md#a-restored-run-without-a-history).
 
 ## Promise
 

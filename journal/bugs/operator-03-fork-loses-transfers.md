@@ -1,6 +1,6 @@
 # A fork of copies of different ages silently lost transfers between runs
 
-Status: fixed. From 0.4.0, copies from before version 3 need `--accept-data-loss`. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
+Status: fixed. From 0.4.0, copies from before version 3 need `--accept-data-loss`. See [old binaries](../old-binaries.md). Copies that may be from the switch [need a statement](../ambiguous-old-data.md#copies-from-the-switch-to-version-3). The expected failures that this note names are gone.
 
 Found by an independent tester, a model, on ea95f00.
 

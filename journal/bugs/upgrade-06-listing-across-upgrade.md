@@ -1,6 +1,6 @@
 # A listing across the upgrade omitted or repeated runs
 
-Status: fixed. From 0.4.0, nodes refuse the programs of 0.1.0 and 0.2.0. See [old binaries](../old-binaries.md). The expected failures that this note names are gone.
+Status: fixed. From 0.4.0, nodes refuse the programs of 0.1.0 and 0.2.0. See [old binaries](../old-binaries.md). The expected failures that this note names are gone, and [ambiguous tokens are refused](../ambiguous-old-data.md#page-tokens).
 
 Found by an independent tester, a model. Promise: READ-2, READ-3.
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.protocol.BackupChunk;
 import java.io.BufferedInputStream;
@@ -19,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.Predicate;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -45,6 +48,22 @@ final class BackupFile {
         // Reading verifies the checksums.
       }
       return reader.manifest;
+    }
+  }
+
+  /** Returns whether the record of any run matches {@code predicate}. */
+  static boolean containsRecord(Path file, Predicate<RunRecord.Builder> predicate)
+      throws IOException {
+    try (var reader = new Reader(file)) {
+      for (byte[] chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+        if (BackupChunk.parseFrom(chunk).getRowsList().stream()
+            .filter(row -> row.getItemKind() == 0)
+            .map(row -> RecordCodec.decodeRecord(row.getValue().toByteArray()))
+            .anyMatch(predicate)) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

@@ -3,6 +3,8 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.engine.build.LastBuilds;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.SourceBuilds;
 import java.io.IOException;
@@ -20,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = "Load a backup into a cluster formed by 'cluster init --for-restore'.",
     footer =
-        "%nOnly a backup of 0.1.0 takes the retention, quota and key options, and it needs all four.")
+        "%nOnly a backup of 0.1.0 takes the retention and quota options, and it needs all three.")
 public final class RestoreCommand extends ClientCommand {
   /** The rows of this many chunks are fewer than the commands that one node admits. */
   private static final int CONCURRENT_UPLOADS = 3;
@@ -60,6 +62,7 @@ public final class RestoreCommand extends ClientCommand {
       return manifest;
     }
     JsonNode backupSettings = selectBackupSettings(manifest);
+    checkKeysAreRepeatable(manifest);
     JsonNode cluster = callWithRetry(client, ApiRequest.of("GET", "v1", "cluster"));
     if (!cluster.has("settings")
         || cluster.path("stateMachineVersion").asInt() < MIN_STATE_MACHINE_VERSION) {
@@ -99,11 +102,11 @@ public final class RestoreCommand extends ClientCommand {
   private JsonNode selectBackupSettings(JsonNode manifest) throws ApiException {
     JsonNode stored = manifest.path("settings");
     if (!stored.isEmpty()) {
-      if (!sourceSettings.values.isEmpty() || acceptsNewKeys) {
+      if (!sourceSettings.values.isEmpty()) {
         throw new ApiException(
             "invalid_argument",
-            "This backup holds its settings and keys, so it takes none of --run-retention,"
-                + " --history-retention, --run-quota and --accept-new-keys");
+            "This backup holds its settings, so it takes none of --run-retention,"
+                + " --history-retention and --run-quota");
       }
       return stored;
     }
@@ -115,6 +118,26 @@ public final class RestoreCommand extends ClientCommand {
               + " starts a child again, that child's steps get new idempotency keys");
     }
     return sourceSettings.values;
+  }
+
+  /**
+   * Nodes below version 4 serve workers of 0.1.0, which select position keys for any run that they
+   * begin. The backup cannot show which later runs those were, but only that such workers existed.
+   */
+  private void checkKeysAreRepeatable(JsonNode manifest) throws IOException {
+    if (!acceptsNewKeys
+        && manifest.path("stateMachineVersion").asInt() < MIN_STATE_MACHINE_VERSION
+        && BackupFile.containsRecord(file, RestoreCommand::hasUninheritedPositionKeys)) {
+      throw new ApiException(
+          "invalid_argument",
+          "Workers of 0.1.0 have executed runs of this backup. If one of them began a child or a"
+              + " generation after the backup, its steps run again with new idempotency keys. Add"
+              + " --accept-new-keys; no key changes if those workers had left before the backup");
+    }
+  }
+
+  private static boolean hasUninheritedPositionKeys(RunRecord.Builder record) {
+    return KeySchemes.isUndecided(record) && record.getHistoryBytes() > 0;
   }
 
   /**

@@ -47,12 +47,17 @@ public final class ForkCommand implements Callable<Integer> {
       description = "Serve even if copies of different ages have lost deliveries between runs.")
   private boolean acceptsDataLoss;
 
+  @Option(
+      names = "--copied-after-upgrade",
+      description = "For copies of 0.3.0: state that none was taken during the upgrade to it.")
+  private boolean isCopiedAfterUpgrade;
+
   @Override
   public Integer call() {
     Map<String, NodeAddresses> addressesByNode = new LinkedHashMap<>();
     httpAddressesByNode.forEach(
         (node, address) -> addressesByNode.put(node, NetworkOptions.deriveAddresses(address)));
-    var fork = new Fork(name, addressesByNode, acceptsDataLoss);
+    var fork = new Fork(name, addressesByNode, acceptsDataLoss, isCopiedAfterUpgrade);
     StoppedDirectory.editDirectory(
         dataDirectory,
         directory -> {

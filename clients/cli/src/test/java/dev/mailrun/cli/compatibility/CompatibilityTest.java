@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.cli.TestCluster;
 import dev.mailrun.cli.TestHttp;
 import dev.mailrun.cli.TestInstallation;
@@ -23,6 +25,7 @@ import dev.mailrun.sdk.DeadLetterInfo;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.SendResult;
+import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.disk.FileSystemDisk;
@@ -35,9 +38,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import picocli.CommandLine;
 
@@ -83,7 +91,7 @@ final class CompatibilityTest {
       throws Exception {
     fixture.extractArchive(directory);
     try (TestCluster cluster = Fixture.startCluster(directory)) {
-      checkStoredRuns(cluster, directory);
+      checkStoredRuns(cluster, directory, /* needsAssumption= */ false);
     }
   }
 
@@ -98,7 +106,7 @@ final class CompatibilityTest {
               cluster, fixture, fixture.release().equals("0.1.0") ? SOURCE_OPTIONS : List.of());
       assertThat(restore.exitCode()).as(restore.error()).isZero();
       assertThat(cluster.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
-      checkStoredRuns(cluster, directory);
+      checkStoredRuns(cluster, directory, fixture.release().startsWith("0.2.0"));
     }
   }
 
@@ -126,23 +134,71 @@ final class CompatibilityTest {
     }
   }
 
+  /** The backups of 0.2.0 and 0.3.0 without such runs need no option. */
+  @Test
+  void backupOf020WithRunsOfWorkersOf010NeedsAcceptanceOfNewKeys(@TempDir Path directory)
+      throws Exception {
+    Path backup = writeBackupAtVersion2(new Fixture("0.1.0"), directory.resolve("backup.zip"));
+    try (TestCluster cluster = TestCluster.start(directory.resolve("restored"), 1, 0)) {
+      TestInstallation.Result refusal = cluster.runCommand("restore", backup.toString());
+      assertThat(refusal.exitCode()).isNotZero();
+      assertThat(refusal.error()).contains("--accept-new-keys");
+      assertThat(cluster.getHttp(0).get("/v1/runs/long").status()).isEqualTo(404);
+
+      assertThat(cluster.runCommand("restore", backup.toString(), "--accept-new-keys").exitCode())
+          .isZero();
+
+      assertThat(cluster.getHttp(0).get("/v1/runs/long").status()).isEqualTo(200);
+    }
+  }
+
   @ParameterizedTest
   @MethodSource(FIXTURES)
   void forkFromBeforeVersion3NeedsAcceptanceOfDataLoss(Fixture fixture, @TempDir Path directory)
       throws Exception {
     fixture.extractArchive(directory);
     Path nodeDirectory = Fixture.getClusterDirectory(directory).resolve("node1");
-    var errors = new StringWriter();
 
-    int exitCode =
-        new CommandLine(new ForkCommand())
-            .setErr(new PrintWriter(errors))
-            .execute("drill", "--data-dir=" + nodeDirectory, "--nodes=1=127.0.0.1:7100");
+    String errors = forkDirectory(nodeDirectory, "--copied-after-upgrade");
 
     boolean isVerifiable = fixture.release().compareTo("0.3.0") >= 0;
-    assertThat(exitCode == 0).isEqualTo(isVerifiable);
-    assertThat(errors.toString().contains("--accept-data-loss")).isEqualTo(!isVerifiable);
+    assertThat(errors.isEmpty()).isEqualTo(isVerifiable);
+    assertThat(errors.contains("--accept-data-loss")).isEqualTo(!isVerifiable);
     assertThat(readMap(nodeDirectory).getClusterId().equals("fork-drill")).isEqualTo(isVerifiable);
+  }
+
+  /** The map is at version 3 before its partitions are, and their deliveries record nothing. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.1.0, 3, --copied-after-upgrade",
+    "0.2.0, 3, --copied-after-upgrade",
+    "0.2.0, 3, --accept-data-loss",
+    "0.2.0, 4,",
+    "0.3.0, 3,"
+  })
+  void forkAtVersion3NeedsAnOptionIfTheNodeJoinedEarlier(
+      String release, int mapVersion, @Nullable String option, @TempDir Path directory)
+      throws Exception {
+    new Fixture(release).extractArchive(directory);
+    Path nodeDirectory = Fixture.getClusterDirectory(directory).resolve("node1");
+    try (DataDirectory data = DataDirectory.open(new FileSystemDisk(nodeDirectory))) {
+      var membership = MembershipRecord.parseFrom(data.read("membership")).toBuilder();
+      membership.getMapBuilder().setStateMachineVersion(mapVersion);
+      data.write("membership", membership.build().toByteString());
+    }
+
+    if (option == null) {
+      assertThat(forkDirectory(nodeDirectory)).isEmpty();
+    } else {
+      assertThat(forkDirectory(nodeDirectory)).contains(option);
+      assertThat(readMap(nodeDirectory).getClusterId()).isNotEqualTo("fork-drill");
+      assertThat(forkDirectory(nodeDirectory, option)).isEmpty();
+    }
+
+    ClusterMap map = readMap(nodeDirectory);
+    assertThat(map.getClusterId()).isEqualTo("fork-drill");
+    assertThat(map.getSettings().getForkAcceptsDataLoss())
+        .isEqualTo("--accept-data-loss".equals(option));
   }
 
   /** The descendants of a run get other idempotency keys if its partition passes version 2. */
@@ -152,17 +208,45 @@ final class CompatibilityTest {
     fixture.extractArchive(directory);
     Path nodeDirectory = Fixture.getClusterDirectory(directory).resolve("node1");
 
-    int exitCode =
-        new CommandLine(new ForkCommand())
-            .execute(
-                "drill",
-                "--data-dir=" + nodeDirectory,
-                "--nodes=1=127.0.0.1:7100",
-                "--accept-data-loss");
+    assertThat(forkDirectory(nodeDirectory, "--accept-data-loss")).isEmpty();
 
-    assertThat(exitCode).isZero();
     assertThat(readMap(nodeDirectory).getStateMachineVersion())
         .isEqualTo(PartitionEngine.STATE_MACHINE_VERSION);
+  }
+
+  /** Writes the backup of a cluster that has switched to version 2, and changed no run since. */
+  private static Path writeBackupAtVersion2(Fixture fixture, Path file) throws IOException {
+    try (var source = new ZipInputStream(Files.newInputStream(fixture.getBackup()));
+        var target = new ZipOutputStream(Files.newOutputStream(file))) {
+      for (ZipEntry entry = source.getNextEntry(); entry != null; entry = source.getNextEntry()) {
+        byte[] content = source.readAllBytes();
+        if (entry.getName().equals("manifest.json")) {
+          var mapper = new ObjectMapper();
+          var manifest = (ObjectNode) mapper.readTree(content);
+          manifest
+              .put("stateMachineVersion", 2)
+              .putObject("settings")
+              .put("runRetentionMs", Fixture.CENTURY.toMillis());
+          content = mapper.writeValueAsBytes(manifest);
+        }
+        target.putNextEntry(new ZipEntry(entry.getName()));
+        target.write(content);
+      }
+    }
+    return file;
+  }
+
+  /** Returns the error output, which is empty exactly if the command has succeeded. */
+  private static String forkDirectory(Path nodeDirectory, String... options) {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("drill", "--data-dir=" + nodeDirectory, "--nodes=1=127.0.0.1:7100"));
+    var errors = new StringWriter();
+    int exitCode =
+        new CommandLine(new ForkCommand())
+            .setErr(new PrintWriter(errors))
+            .execute(arguments.toArray(String[]::new));
+    assertThat(exitCode == 0).isEqualTo(errors.toString().isEmpty());
+    return errors.toString();
   }
 
   private static ClusterMap readMap(Path nodeDirectory) throws IOException {
@@ -178,7 +262,9 @@ final class CompatibilityTest {
     return cluster.runCommand(arguments.toArray(String[]::new));
   }
 
-  private void checkStoredRuns(TestCluster cluster, Path archiveDirectory) throws Exception {
+  /** With {@code needsAssumption}, the runs without a history must park for their first worker. */
+  private void checkStoredRuns(TestCluster cluster, Path archiveDirectory, boolean needsAssumption)
+      throws Exception {
     Path answers = Fixture.getClusterDirectory(archiveDirectory).resolve(Fixture.ANSWERS_FILE);
     try (MailrunClient startedClient = Fixture.createClient(cluster)) {
       http = cluster.getHttp(0);
@@ -191,11 +277,32 @@ final class CompatibilityTest {
         checkOrderCompletes("tail");
         checkSum("long", Fixture.LONG_RUN_EVENT_COUNT + 1);
         checkSum("continued", 5);
-        checkSum("parked", 4);
-        checkSum("backlog", 3);
+        if (needsAssumption) {
+          checkParksForAssumption("parked");
+          checkParksForAssumption("backlog");
+        } else {
+          checkRunsWithoutHistory();
+        }
         checkOverdueTimerFires();
       }
+      if (needsAssumption) {
+        List<WorkflowDefinition<?>> definitions =
+            FixtureWorkflows.LATER_BUILD.stream()
+                .<WorkflowDefinition<?>>map(
+                    definition ->
+                        definition.withAssumption(
+                            ReplayAssumption.LAST_WORKER_WAS_0_2_0, _ -> true))
+                .toList();
+        try (var _ = Fixture.startWorker(cluster, "assuming", definitions)) {
+          checkRunsWithoutHistory();
+        }
+      }
     }
+  }
+
+  private void checkRunsWithoutHistory() throws Exception {
+    checkSum("parked", 4);
+    checkSum("backlog", 3);
   }
 
   private void checkAnswers(JsonNode answers) throws Exception {
@@ -250,6 +357,12 @@ final class CompatibilityTest {
     assertThat(client.awaitResult(runId, Integer.class, TestCluster.TIMEOUT))
         .as(runId)
         .isEqualTo(expectedTotal);
+  }
+
+  private void checkParksForAssumption(String runId) throws Exception {
+    TestCluster.waitUntil(
+        runId + " parks for an assumption",
+        () -> http.describeRun(runId).toString().contains("LAST_WORKER_WAS_0_2_0"));
   }
 
   private void checkOverdueTimerFires() throws Exception {

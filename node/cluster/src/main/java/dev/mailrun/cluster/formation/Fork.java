@@ -32,9 +32,14 @@ import java.util.stream.Collectors;
  * @param name determines the new cluster ID
  * @param addressesByNode the new addresses of every node, by its name or ID
  * @param acceptsDataLoss whether partitions serve although the copies have lost deliveries
+ * @param isCopiedAfterUpgrade whether the operator states that every partition had reached state
+ *     machine version 3 before the first copy was taken
  */
 public record Fork(
-    String name, Map<String, NodeAddresses> addressesByNode, boolean acceptsDataLoss) {
+    String name,
+    Map<String, NodeAddresses> addressesByNode,
+    boolean acceptsDataLoss,
+    boolean isCopiedAfterUpgrade) {
   /** No cluster that init has formed has such an ID. */
   private static final String CLUSTER_ID_PREFIX = "fork-";
 
@@ -79,7 +84,8 @@ public record Fork(
   /** Rewrites {@code directory}, and returns its node. Repeating the call changes nothing. */
   public NodeInfo applyTo(
       DataDirectory directory, int stateMachineVersion, RandomGenerator random) {
-    MembershipRecord membership = new MembershipFiles(directory).getMembership();
+    var files = new MembershipFiles(directory);
+    MembershipRecord membership = files.getMembership();
     ClusterMap map = membership.getMap();
     var topology = new Topology(map);
     if (topology.findNode(membership.getNodeId()) == null) {
@@ -87,12 +93,8 @@ public record Fork(
     }
     Map<Integer, NodeAddresses> addressesByNodeId = resolveNodes(topology);
     if (!map.getClusterId().equals(getClusterId())) {
-      if (map.getStateMachineVersion() < MIN_VERIFIABLE_VERSION && !acceptsDataLoss) {
-        throw new IllegalArgumentException(
-            ("%s is a copy of 0.1.0 or 0.2.0, whose logs cannot show whether copies of different"
-                    + " ages have lost deliveries between runs. Add --accept-data-loss for every"
-                    + " directory; copies that were taken while all nodes were stopped lose nothing")
-                .formatted(directory.getDisk()));
+      if (!acceptsDataLoss) {
+        checkVerifiable(directory, files);
       }
       map = MapForks.replaceIdentity(map, getClusterId(), addressesByNodeId);
       List<Integer> liveNodeIds =
@@ -115,6 +117,35 @@ public record Fork(
               .formatted(directory.getDisk(), name));
     }
     return Objects.requireNonNull(new Topology(map).findNode(membership.getNodeId()));
+  }
+
+  /**
+   * Throws if the copies may have lost a delivery that left no log position.
+   *
+   * <p>Release 0.3.0 goes on delivering without positions until a partition follows the map to
+   * version 3, and the partition does not record when that was. A map of a later version needs no
+   * statement: all nodes have restarted with a release that accepts no command below version 3.
+   */
+  private void checkVerifiable(DataDirectory directory, MembershipFiles files) {
+    int version = files.getMembership().getMap().getStateMachineVersion();
+    if (version < MIN_VERIFIABLE_VERSION) {
+      throw new IllegalArgumentException(
+          ("%s is a copy of 0.1.0 or 0.2.0, whose logs cannot show whether copies of different"
+                  + " ages have lost deliveries between runs. Add --accept-data-loss for every"
+                  + " directory; copies that were taken while all nodes were stopped lose nothing")
+              .formatted(directory.getDisk()));
+    }
+    if (version == MIN_VERIFIABLE_VERSION
+        && files.getAdmissionVersion() < MIN_VERIFIABLE_VERSION
+        && !isCopiedAfterUpgrade) {
+      throw new IllegalArgumentException(
+          ("%s is a copy of a node that may have been upgraded from 0.1.0 or 0.2.0 to 0.3.0. Copies"
+                  + " from the switch to state machine version 3 cannot show whether they have lost"
+                  + " deliveries between runs. Add --copied-after-upgrade if the first copy was taken"
+                  + " after all partitions had switched, or while all nodes were stopped. Otherwise"
+                  + " use later copies, or add --accept-data-loss for every directory")
+              .formatted(directory.getDisk()));
+    }
   }
 
   private Map<Integer, NodeAddresses> resolveNodes(Topology topology) {

@@ -41,6 +41,11 @@ final class MembershipFiles {
     return admission == null ? MembershipRecord.getDefaultInstance() : deriveMembership(admission);
   }
 
+  /** Returns the state machine version at which the node joined, or 0 if that record is lost. */
+  int getAdmissionVersion() {
+    return admission == null ? 0 : deriveMembership(admission).getMap().getStateMachineVersion();
+  }
+
   boolean isDamaged() {
     return damaged;
   }

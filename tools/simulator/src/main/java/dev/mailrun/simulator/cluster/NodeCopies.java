@@ -103,7 +103,7 @@ public final class NodeCopies {
     }
     for (int count = random.nextInt(1, 3); count > 0; count--) {
       try (DataDirectory directory = DataDirectory.open(copy.getStorage().disk())) {
-        new Fork(name, addressesByNode, acceptsDataLoss)
+        new Fork(name, addressesByNode, acceptsDataLoss, /* isCopiedAfterUpgrade= */ false)
             .applyTo(directory, PartitionEngine.STATE_MACHINE_VERSION, random);
       }
     }
