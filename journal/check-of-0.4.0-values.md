@@ -40,6 +40,6 @@ All but the last have a test that is expected to fail.
 
 | Symptom | Why it remains |
 |---|---|
-| An unread event from a client of 0.3.0 passes through a Jackson 3 deserializer or converter that its sender ignored: 1200 became 120000 | An event does not record its sender's rules. The same causes the 13 errors, mostly for value classes in collections and `Duration`. The run's first release is no substitute, because clients of both releases send to old and new runs |
+| An unread event from a client of 0.3.0 passes through a Jackson 3 deserializer or converter that its sender ignored: 1200 became 120000 | An event does not record its sender's rules. The same causes the 13 errors, mostly for value classes in collections and `Duration`. The run's first release is no substitute, because clients of both releases send to old and new runs. [Fixed later](unknown-senders.md) |
 | A list element of a value class that wraps null parks the run | The element's deserializer does not know whether its type is nullable |
 | A Kotlin `Regex` as a step result parks an open run of 0.3.0 | Its cache `_options` counts as a change. A new run accepts it |

@@ -9,9 +9,11 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
 import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.context.EarlierLogRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.index.IndexEntries;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.outbox.Delivery;
@@ -185,7 +187,8 @@ public final class PartitionEngine {
     IndexEntries previous = handle.getIndexEntries();
     Run run = handle.getRun();
     if (run != null) {
-      run.payloads.selectDigest(state.getContext().rules().usesSha256());
+      EarlierLogRules rules = state.getContext().rules();
+      run.payloads.selectFormat(rules.usesSha256(), rules.storesCodecMarks());
     }
     CommandHandler handler = CommandHandlers.getHandler(command);
     if (isRestoring() && !handler.isAllowedDuringRestore()) {
@@ -222,6 +225,12 @@ public final class PartitionEngine {
     }
     Task.Builder task =
         Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition));
+    if (state.getContext().rules().storesCodecMarks()) {
+      task.setUnmarkedEventCount(run.mailbox.getUnmarkedEventCount());
+      if (task.hasInput() && !run.record.hasUnmarkedEventCount()) {
+        task.setInput(CodecMarks.markIf(true, task.getInput()));
+      }
+    }
     if (run.record.hasCodec()) {
       task.setCodec(run.record.getCodec());
     } else {

@@ -164,7 +164,7 @@ final class PartitionState implements CommandTarget {
   public Run startRun(RunHandle handle, StartRun start) {
     Run run = cache.createRun(handle);
     context.clock().initializeRecord(run.record);
-    run.payloads.selectDigest(context.rules().usesSha256());
+    run.payloads.selectFormat(context.rules().usesSha256(), context.rules().storesCodecMarks());
     long instanceId =
         Identifiers.computeInstanceId(handle.getRunId(), context.now(), ++startedRunCount);
     Lifecycle.initializeRun(run, start, instanceId, context.now());

@@ -56,7 +56,10 @@ final class WarmUpLoad implements ConnectionHandler {
   public void onOpen(Connection connection) {
     ClientFrame.Builder output =
         ClientFrame.newBuilder()
-            .setHello(ClientHello.newBuilder().setLineage(MapLineage.getDefaultInstance()))
+            .setHello(
+                ClientHello.newBuilder()
+                    .setLineage(MapLineage.getDefaultInstance())
+                    .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION))
             .setWorkerHello(
                 WorkerHello.newBuilder()
                     .setWorkerId(NAME)

@@ -1,5 +1,6 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.GetEvent;
@@ -74,9 +75,11 @@ final class RepairScenario {
             .setReferenceId("payment")
             .setPayload(Payloads.encode("paid"))
             .setStart(StartRun.newBuilder().setWorkflow(WORKFLOW));
+    // As from a client of 0.3.0. The mark must survive the faults too.
+    Command command = CodecMarks.markCommand(createCommand().setSend(send).build());
     simulation.scheduler.schedule(
         Duration.ofMillis(simulation.random.nextLong(FAULT_PERIOD.toMillis())),
-        () -> operator.submitCommand(createCommand().setSend(send).build(), _ -> {}));
+        () -> operator.submitCommand(command, _ -> {}));
     simulation.scheduler.runFor(FAULT_PERIOD);
     simulation.heal();
     waitForStatus(RunStatus.RUN_STATUS_PARKED);
@@ -91,7 +94,7 @@ final class RepairScenario {
     checkEqual(
         "the payload",
         operator.executeQuery(query.build()).getEvents(0).getPayload(),
-        Payloads.encode("paid"));
+        CodecMarks.markIf(true, Payloads.encode("paid")));
     checkEqual(
         "the answer to acknowledging an unread event",
         executeCommand(

@@ -25,10 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openapitools.jackson.nullable.JsonNullable;
 import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonNaming;
-import tools.jackson.databind.annotation.JsonSerialize;
-import tools.jackson.databind.util.StdConverter;
 
 /**
  * Classes whose constructors, keys or property names do not correspond to their JSON one to one.
@@ -246,33 +243,6 @@ final class ClassShapeTest {
   void valueClassInAListMayWrapNull() {
     assertThat(Json.decodeText("{\"items\":[null]}", Remarks.class).getItems())
         .doesNotContainNull();
-  }
-
-  static final class EurosToCents extends StdConverter<Long, Long> {
-    @Override
-    public Long convert(Long euros) {
-      return euros * 100;
-    }
-  }
-
-  static final class CentsToEuros extends StdConverter<Long, Long> {
-    @Override
-    public Long convert(Long cents) {
-      return cents / 100;
-    }
-  }
-
-  record Charge(
-      @JsonSerialize(converter = CentsToEuros.class)
-          @JsonDeserialize(converter = EurosToCents.class)
-          Long amount) {}
-
-  @Test
-  @ExpectedToFail("An event does not record that its sender ignored the annotations of Jackson 3")
-  void eventFromAClientOfRelease3IsNotConverted() throws IOException {
-    var charge = new Charge(1200L);
-
-    assertThat(Json.decodeInEarlierRun(encodeAsRelease3(charge), Charge.class)).isEqualTo(charge);
   }
 
   @Value

@@ -1,8 +1,8 @@
 package dev.mailrun.sdk.workflow;
 
 /**
- * A fact about a run of an earlier release that its history does not record. A run whose replay
- * depends on one parks, and names it. See {@link WorkflowDefinition#withAssumption}.
+ * A fact about a run or a sender of an earlier release that its history does not record. A run
+ * whose replay depends on one parks, and names it. See {@link WorkflowDefinition#withAssumption}.
  */
 public enum ReplayAssumption {
   /**
@@ -31,5 +31,18 @@ public enum ReplayAssumption {
    * The handler depends on no value that the application has decoded outside of its run, and that
    * the run's earlier release decoded differently.
    */
-  NO_SHARED_VALUES
+  NO_SHARED_VALUES,
+
+  /**
+   * The run's events and input with an unknown sender were encoded by an SDK before 0.4.0, which
+   * ignores the annotations of Jackson 3. A sender is known if it is of 0.4.0 or later, and reached
+   * a cluster at state machine version 4.
+   */
+  UNKNOWN_SENDERS_WERE_0_3_0,
+
+  /**
+   * The run's events and input with an unknown sender are in the form that their classes declare,
+   * as an HTTP caller or an SDK from 0.4.0 writes them.
+   */
+  UNKNOWN_SENDERS_WERE_CURRENT
 }

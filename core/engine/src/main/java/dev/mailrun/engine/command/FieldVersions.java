@@ -1,9 +1,11 @@
 package dev.mailrun.engine.command;
 
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Payload;
 import java.util.List;
 
 /**
@@ -14,6 +16,13 @@ import java.util.List;
 public final class FieldVersions {
 
   private static final int FIRST_VERSION_4_NUMBER = 300;
+
+  /**
+   * Version 3 ignores the mark, like 0.3.0, and version 4 assumes it for all that version 3 stored.
+   * So a node sets it without knowing the version at which the command will be applied.
+   */
+  private static final FieldDescriptor CODEC_MARK =
+      Payload.getDescriptor().findFieldByNumber(Payload.CODEC_UNKNOWN_FIELD_NUMBER);
 
   private FieldVersions() {}
 
@@ -31,7 +40,8 @@ public final class FieldVersions {
               || message.getAllFields().entrySet().stream()
                   .anyMatch(
                       field ->
-                          field.getKey().getNumber() >= FIRST_VERSION_4_NUMBER
+                          (field.getKey().getNumber() >= FIRST_VERSION_4_NUMBER
+                                  && !field.getKey().equals(CODEC_MARK))
                               || hasVersion4Number(field.getValue()));
       default -> false;
     };

@@ -23,6 +23,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether runs store and pass on {@code Payload.codec_unknown}. */
+  default boolean storesCodecMarks() {
+    return true;
+  }
+
   /** Returns whether the record holds the sequence of its first dead letter. */
   default boolean tracksFirstDeadLetter() {
     return true;

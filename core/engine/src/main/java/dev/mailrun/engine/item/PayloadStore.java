@@ -23,6 +23,7 @@ public final class PayloadStore {
   private final RunItems items;
   private final InlineLimits limits;
   private boolean usesSha256;
+  private boolean storesCodecMarks;
 
   public PayloadStore(RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.record = record;
@@ -30,9 +31,23 @@ public final class PayloadStore {
     this.limits = limits;
   }
 
-  /** Selects the digest of the state machine version. It precedes each command. */
-  public void selectDigest(boolean usesSha256) {
+  /** Selects the format of the state machine version. It precedes each command. */
+  public void selectFormat(boolean usesSha256, boolean storesCodecMarks) {
     this.usesSha256 = usesSha256;
+    this.storesCodecMarks = storesCodecMarks;
+  }
+
+  /**
+   * Records what the run has stored without {@link CodecMarks}. It precedes each new event or
+   * input.
+   */
+  public void beginCodecMarks(long eventCount) {
+    if (storesCodecMarks && !record.hasUnmarkedEventCount()) {
+      record.setUnmarkedEventCount(eventCount);
+      if (record.hasInput()) {
+        record.setInput(record.getInput().toBuilder().setCodecUnknown(true));
+      }
+    }
   }
 
   public StoredPayload store(Payload payload) {
@@ -46,6 +61,7 @@ public final class PayloadStore {
         payload.getContentType().equals(BINARY_CONTENT_TYPE)
             ? StoredPayload.newBuilder().setBinary(true)
             : StoredPayload.newBuilder().setContentType(payload.getContentType());
+    stored.setCodecUnknown(storesCodecMarks && payload.getCodecUnknown());
     if (fitsInline(data.size())
         || (hasListSpace && fitsInList(data.size()))
         || reserveLargeInlineBytes(data.size())) {
@@ -60,6 +76,7 @@ public final class PayloadStore {
     return Payload.newBuilder()
         .setData(externalId == 0 ? stored.getData() : loadExternal(externalId))
         .setContentType(stored.getBinary() ? BINARY_CONTENT_TYPE : stored.getContentType())
+        .setCodecUnknown(stored.getCodecUnknown())
         .build();
   }
 

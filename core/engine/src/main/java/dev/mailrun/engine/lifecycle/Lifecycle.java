@@ -15,6 +15,7 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.Cancellation;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.parking.Parking;
@@ -51,6 +52,7 @@ public final class Lifecycle {
     if (start.hasRestored() && start.getInstanceId() != 0) {
       run.record.setRestored(start.getRestored());
     }
+    run.payloads.beginCodecMarks(0);
     if (start.hasInput()) {
       run.record.setInput(run.payloads.store(start.getInput()));
     }
@@ -159,10 +161,12 @@ public final class Lifecycle {
     }
     StartConflicts.retainInputDigest(run, context);
     discardHistory(run, context);
+    run.payloads.beginCodecMarks(run.mailbox.getEventCount());
+    Payload nextInput = CodecMarks.markIf(CodecMarks.hasEarlierWriter(run.record), input);
     run.record
         .clearCodec()
         .setGeneration(run.record.getGeneration() + 1)
-        .setInput(run.payloads.replace(run.record.getInput(), input))
+        .setInput(run.payloads.replace(run.record.getInput(), nextInput))
         .setDispatchAt(now);
     if (isCancellationDelivered(run)) {
       run.record.setCancellation(CANCELLATION_REQUESTED);

@@ -85,6 +85,11 @@ public final class Mailbox {
     return events.hasSpilled();
   }
 
+  /** Returns how many events were stored before version 4, and so may lack their codec marks. */
+  public long getUnmarkedEventCount() {
+    return record.hasUnmarkedEventCount() ? record.getUnmarkedEventCount() : getEventCount();
+  }
+
   public boolean hasEvent(long sequence) {
     return sequence > 0 && sequence <= getEventCount();
   }
@@ -312,6 +317,7 @@ public final class Mailbox {
   }
 
   private long append(SendEvent send, EventState state, long now) {
+    payloads.beginCodecMarks(getEventCount());
     boolean hasListSpace =
         record.hasSealed() && events.hasInlineSpace((int) computeQuotaBytes(send));
     StoredPayload payload = payloads.store(send.getPayload(), hasListSpace);

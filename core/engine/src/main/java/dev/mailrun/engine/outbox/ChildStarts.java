@@ -120,7 +120,7 @@ final class ChildStarts {
     var start =
         StartRun.newBuilder()
             .setWorkflow(child.getWorkflow())
-            .setInput(child.getInput())
+            .setInput(Outbox.markOwnPayload(run, child.getInput(), context))
             .setRequestToken(Identifiers.computeDeliveryToken(instanceId, deliveryId))
             .setParentRunId(run.runId)
             .setParentInstanceId(instanceId);

@@ -16,6 +16,7 @@ import dev.mailrun.engine.format.Forwarding;
 import dev.mailrun.engine.format.PendingResend;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
@@ -97,7 +98,7 @@ public final class Outbox {
             run, getDeliveryId(run), command.build(), run.record.getAddressee());
       }
     } else if (run.record.getParentNotificationPending()) {
-      command = buildParentNotification(run);
+      command = buildParentNotification(run, context);
     } else {
       command = buildForward(run, context);
     }
@@ -245,12 +246,12 @@ public final class Outbox {
   }
 
   private static Command.Builder buildSend(Run run, SendEventEntry entry, LogContext context) {
-    SendEvent.Builder send = createSend(run, entry.getName(), entry.getPayload());
+    SendEvent.Builder send = createSend(run, entry.getName(), entry.getPayload(), context);
     context.deliveries().addressSend(send, run, context);
     return Command.newBuilder().setRunId(entry.getRunId()).setSend(send);
   }
 
-  private static Command.Builder buildParentNotification(Run run) {
+  private static Command.Builder buildParentNotification(Run run, LogContext context) {
     RunRecord.Builder record = run.record;
     ChildOutcome.Builder outcome = ChildOutcome.newBuilder().setStatus(run.getStatus());
     if (record.hasResult()) {
@@ -265,7 +266,7 @@ public final class Outbox {
             .setContentType("application/x-protobuf")
             .build();
     SendEvent.Builder send =
-        createSend(run, Limits.CHILD_EVENT_PREFIX + run.runId, payload)
+        createSend(run, Limits.CHILD_EVENT_PREFIX + run.runId, payload, context)
             .setTargetInstanceId(record.getParentInstanceId());
     if (record.hasParentGeneration()) {
       send.setTargetGeneration(record.getParentGeneration())
@@ -281,7 +282,7 @@ public final class Outbox {
         SendEvent.newBuilder()
             .setName(event.getName())
             .setReferenceId(event.getReferenceId())
-            .setPayload(run.payloads.load(event.getPayload()))
+            .setPayload(loadEventPayload(run, forwarding.getNextSequence(), event, context))
             .setRemainingForwardCount(forwarding.getRemainingCount());
     context.deliveries().addressForward(send, getForwardStamp(run));
     if (!forwarding.getFollowUpStarted()) {
@@ -294,17 +295,35 @@ public final class Outbox {
       KeySchemes.setInheritedScheme(send.getStartBuilder(), run, context);
       RestoredVersions.addOrigin(send.getStartBuilder(), run.record, context.policy());
       if (run.record.hasInput()) {
-        send.getStartBuilder().setInput(run.payloads.load(run.record.getInput()));
+        boolean isUnmarked =
+            context.rules().storesCodecMarks() && !run.record.hasUnmarkedEventCount();
+        send.getStartBuilder()
+            .setInput(CodecMarks.markIf(isUnmarked, run.payloads.load(run.record.getInput())));
       }
     }
     return Command.newBuilder().setRunId(getFollowUpRunId(run)).setSend(send);
   }
 
-  private static SendEvent.Builder createSend(Run run, String name, Payload payload) {
+  /** Returns the payload of {@code event} for another run, with its codec mark. */
+  public static Payload loadEventPayload(
+      Run run, long sequence, StoredEvent event, LogContext context) {
+    return CodecMarks.markIf(
+        context.rules().storesCodecMarks() && sequence <= run.mailbox.getUnmarkedEventCount(),
+        run.payloads.load(event.getPayload()));
+  }
+
+  /** Returns {@code payload}, which the run's handler has encoded, with its codec mark. */
+  static Payload markOwnPayload(Run run, Payload payload, LogContext context) {
+    return CodecMarks.markIf(
+        context.rules().storesCodecMarks() && CodecMarks.hasEarlierWriter(run.record), payload);
+  }
+
+  private static SendEvent.Builder createSend(
+      Run run, String name, Payload payload, LogContext context) {
     return SendEvent.newBuilder()
         .setName(name)
         .setReferenceId(
             Identifiers.formatDeliveryReferenceId(run.record.getInstanceId(), getDeliveryId(run)))
-        .setPayload(payload);
+        .setPayload(markOwnPayload(run, payload, context));
   }
 }

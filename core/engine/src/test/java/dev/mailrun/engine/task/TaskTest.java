@@ -23,6 +23,7 @@ import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
@@ -224,6 +225,7 @@ class TaskTest extends EngineTestBase {
     run.send("a", "r1");
     run.send("a", "r2");
     run.openWait(createWait("a"));
+    run.commit(createCommit().setCodec(CodecRecord.newBuilder().setVersion(4)));
     partition.notifications.clear();
 
     assertThat(run.continueAsNew().getTaskContinues()).isFalse();

@@ -13,6 +13,11 @@ import java.util.Map;
 /** The rules of the commands of state machine versions 1 to 3. */
 record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   @Override
+  public boolean storesCodecMarks() {
+    return version >= 4;
+  }
+
+  @Override
   public boolean tracksLastReads() {
     return version >= 2;
   }

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestRun;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.migration.EarlierPartitions;
 import dev.mailrun.protocol.CommandResult;
@@ -207,7 +208,8 @@ class Version1RunTest extends EngineTestBase {
     if (forwards) {
       TestRun followUp = partition.getRun(run.describe().getFollowUpRunId());
       assertThat(followUp.listEvents()).hasSize(paymentCount);
-      assertThat(followUp.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+      assertThat(followUp.getEvent(1).getPayload())
+          .isEqualTo(CodecMarks.markIf(true, createPayload("payload of r1")));
     }
   }
 
@@ -292,7 +294,8 @@ class Version1RunTest extends EngineTestBase {
     partition.runBackgroundWork();
 
     assertThat(resend(run, 1).getCode()).isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
-    assertThat(target.getEvent(1).getPayload()).isEqualTo(createPayload("amount 17"));
+    assertThat(target.getEvent(1).getPayload())
+        .isEqualTo(CodecMarks.markIf(true, createPayload("amount 17")));
   }
 
   private CommandResult resend(TestRun source, long sequence) {

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -81,9 +82,14 @@ final class OutboxService extends DueIndexService {
     }
     Map<String, CommandResult> answersByRunId = new LinkedHashMap<>();
     int firstSlot = leadership.getReplica().getSlots().firstSlot();
+    // The receiver may be at version 4 before this partition, which knows no sender's codec until
+    // then.
+    boolean hasCodecMarks = leadership.getEngine().getContext().rules().storesCodecMarks();
     for (Attempt attempt : attempts) {
+      Command command =
+          hasCodecMarks ? attempt.command() : CodecMarks.markCommand(attempt.command());
       router.submit(
-          leadership.getDependencies().addPosition(attempt.command(), firstSlot),
+          leadership.getDependencies().addPosition(command, firstSlot),
           answer -> {
             answersByRunId.put(attempt.command().getRunId(), answer);
             addTokensInFlight(attempt.group(), -attempt.tokenCount());

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
@@ -80,6 +81,11 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   Set<Permission> getPermissions() {
     return permissions;
+  }
+
+  /** Returns whether the client, which may be an SDK or a gateway, is of release 0.3.0. */
+  boolean hasEarlierCodec() {
+    return clientHello.getProtocolVersion() < CodecMarks.FIRST_VERSION;
   }
 
   boolean hasDivergedFrom(ClusterMap map) {

@@ -5,6 +5,7 @@ import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.command.Permission;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
@@ -164,7 +165,8 @@ public final class RequestHandler {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
 
-    return submitToLeader(session, leadership, command, callback);
+    Command marked = session.hasEarlierCodec() ? CodecMarks.markCommand(command) : command;
+    return submitToLeader(session, leadership, marked, callback);
   }
 
   private @Nullable CommandResult submitToLeader(

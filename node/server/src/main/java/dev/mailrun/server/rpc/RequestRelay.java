@@ -89,6 +89,7 @@ final class RequestRelay implements NodeConnection.Listener {
               .setAccessToken(clientHello.getAccessToken())
               .setClusterId(map.getClusterId())
               .setLineage(MapLineages.getLineage(map))
+              .setProtocolVersion(clientHello.getProtocolVersion())
               .setRelayed(clientHello.getNodeHello().isEmpty())
               .build();
       for (NodeInfo node : map.getNodesList()) {

@@ -162,6 +162,32 @@ class ClientSessionTest {
     assertThat(harness.appliedCommands).noneMatch(Command::hasStart);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "4, false"})
+  void eventFromAClientOfRelease3GetsACodecMark(int protocolVersion, boolean isMarked)
+      throws Exception {
+    var frame = ClientFrame.newBuilder();
+    frame.getHelloBuilder().setProtocolVersion(protocolVersion).getLineageBuilder();
+    var command = frame.addRequestsBuilder().getCommandBuilder().setRunId("run");
+    command
+        .getSendBuilder()
+        .setName("paid")
+        .setReferenceId("r1")
+        .getStartBuilder()
+        .setWorkflow("order")
+        .getInputBuilder();
+
+    session.onFrame(connection, frame.build().toByteArray());
+    harness.advanceMillis(50);
+
+    assertThat(harness.appliedCommands)
+        .filteredOn(Command::hasSend)
+        .flatExtracting(
+            applied -> applied.getSend().getPayload().getCodecUnknown(),
+            applied -> applied.getSend().getStart().getInput().getCodecUnknown())
+        .containsExactly(isMarked, isMarked);
+  }
+
   @Test
   void probeIsAnsweredWithoutALineage() throws Exception {
     var frame = ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()).setPing(true);
@@ -434,7 +460,7 @@ class ClientSessionTest {
   }
 
   private static byte[] encodeWithLineage(ClientFrame.Builder frame) {
-    frame.getHelloBuilder().getLineageBuilder();
+    frame.getHelloBuilder().setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION).getLineageBuilder();
     return frame.build().toByteArray();
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
@@ -353,6 +354,7 @@ final class Router implements NodeConnection.Listener {
         .setNodeHello(nodeHello)
         .setClusterId(table == null ? "" : table.getMap().getClusterId())
         .setLineage(getLineage())
+        .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
         .build();
   }
 

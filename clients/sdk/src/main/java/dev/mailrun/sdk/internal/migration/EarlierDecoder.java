@@ -105,6 +105,12 @@ public final class EarlierDecoder {
         : value;
   }
 
+  /** Decodes {@code payload}, which has {@code codec_unknown}, for a reader with {@code rules}. */
+  public <T> T decodeFromUnknownSender(
+      CodecRules rules, Payload payload, TypeToken<T> type, Function<Payload, T> decoder) {
+    return new UnknownSenderDecoder<>(codec, type, rules, decoder, assumptions).decode(payload);
+  }
+
   private <T> T decodeWithRules(CodecRules rules, Function<PayloadCodec, T> decoder) {
     return ThreadRules.callWithRules(rules, () -> decoder.apply(codec));
   }

@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ScopeRecord;
@@ -98,12 +99,36 @@ final class EventDecoder implements ScopedState {
   }
 
   /** Call it directly after the entry that has received the event. */
-  Source createSource(long sequence, Payload payload) {
-    return new Source(sequence, payload, values.getCodecVersion(), cursor.getLastRead());
+  Source createSource(MailboxEvent event, TypeToken<?> keyType) {
+    Payload payload = copyCodecMark(event, event.getPayload());
+    var source =
+        new Source(event.getSequence(), payload, values.getCodecVersion(), cursor.getLastRead());
+    if (payload.getCodecUnknown() && source.codecVersion() == CodecVersion.CURRENT) {
+      parkIfAmbiguous(source, keyType);
+    }
+    return source;
   }
 
-  Source createChildSource(long sequence, Payload result, int codecVersion) {
-    return new Source(sequence, result, codecVersion, null);
+  Source createChildSource(MailboxEvent outcome, Payload result, int codecVersion) {
+    return new Source(outcome.getSequence(), copyCodecMark(outcome, result), codecVersion, null);
+  }
+
+  private Payload copyCodecMark(MailboxEvent event, Payload payload) {
+    boolean isUnknown =
+        event.getPayload().getCodecUnknown()
+            || event.getSequence() <= cursor.getTask().getUnmarkedEventCount();
+    return isUnknown ? payload.toBuilder().setCodecUnknown(true).build() : payload;
+  }
+
+  /** A step that decodes the event later could only fail, and use up its attempts. */
+  private void parkIfAmbiguous(Source source, TypeToken<?> type) {
+    try {
+      var unused = decode(source, type, true);
+    } catch (AmbiguousHistoryException e) {
+      throw cursor.crash(e);
+    } catch (PayloadDecodeException ignored) {
+      // The handler gets the error if it asks for the payload.
+    }
   }
 
   /** Returns whether {@code entry} records an error inside an attempt whose entry follows. */

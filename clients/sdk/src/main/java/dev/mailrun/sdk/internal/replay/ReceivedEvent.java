@@ -15,7 +15,7 @@ record ReceivedEvent<T>(
     EventDecoder.Source source)
     implements Received<T> {
   ReceivedEvent(EventDecoder decoder, MailboxEvent event, TypeToken<? extends T> type) {
-    this(decoder, event, type, decoder.createSource(event.getSequence(), event.getPayload()));
+    this(decoder, event, type, decoder.createSource(event, type));
   }
 
   @Override

@@ -276,7 +276,7 @@ final class RunMessenger implements ScopedState {
       } catch (InvalidProtocolBufferException e) {
         throw cursor.crash(e);
       }
-      result = decoder.createChildSource(event.getSequence(), outcome.getResult(), codecVersion);
+      result = decoder.createChildSource(event, outcome.getResult(), codecVersion);
       return true;
     }
 

@@ -20,6 +20,7 @@ import dev.mailrun.sdk.internal.migration.CodecRecords;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
 import dev.mailrun.sdk.internal.migration.EarlierRules;
 import java.lang.reflect.Type;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -165,6 +166,8 @@ record ValueConverter(
   <T> T decodeInput(Payload input, TypeToken<T> type) {
     try {
       return decodeAndCompare(getCodecVersion(), !cursor.isReplaying(), input, type);
+    } catch (AmbiguousHistoryException e) {
+      throw cursor.crash(e);
     } catch (PayloadDecodeException e) {
       throw parkRun("the input", e);
     }
@@ -175,13 +178,14 @@ record ValueConverter(
    * this task is lost, a worker of 0.3.0 may get the next, and must not act on another value.
    */
   private <T> T decodeAndCompare(int version, boolean isNew, Payload payload, TypeToken<T> type) {
-    Function<PayloadCodec, T> decoder = rules -> Payloads.decodeRecorded(rules, payload, type);
+    BiFunction<PayloadCodec, Payload, T> decoder =
+        (rules, bytes) -> Payloads.decodeRecorded(rules, bytes, type);
     T value = decode(version, isNew, payload, type, decoder);
     if (value != null
         && version == CodecVersion.CURRENT
         && cursor.lacksCodecRecord()
         && !Payloads.isExactType(codec, type.getType())
-        && !isValueOfRelease3(value, decoder)) {
+        && !isValueOfRelease3(value, rules -> decoder.apply(rules, payload))) {
       cursor.markVersionDependentValue();
     }
     return value;
@@ -210,7 +214,11 @@ record ValueConverter(
         earlierDecoder.replayUnrecordedError(version, result, type);
       }
       return decode(
-          version, false, result, type, rules -> Payloads.decodeRecorded(rules, result, type));
+          version,
+          false,
+          result,
+          type,
+          (rules, bytes) -> Payloads.decodeRecorded(rules, bytes, type));
     } catch (AmbiguousHistoryException e) {
       throw cursor.crash(e);
     } catch (PayloadDecodeException e) {
@@ -286,7 +294,7 @@ record ValueConverter(
         !cursor.isReplaying(),
         payload,
         type,
-        rules -> Payloads.decode(rules, payload, type));
+        (rules, bytes) -> Payloads.decode(rules, bytes, type));
   }
 
   private <T> T decode(
@@ -294,10 +302,15 @@ record ValueConverter(
       boolean isNew,
       Payload payload,
       TypeToken<T> type,
-      Function<PayloadCodec, T> decoder) {
-    return EarlierDecoder.hasVersion(version)
-        ? earlierDecoder.decode(version, payload, type, decoder)
-        : ThreadRules.callWithRules(selectRules(version, isNew), () -> decoder.apply(codec));
+      BiFunction<PayloadCodec, Payload, T> decoder) {
+    if (EarlierDecoder.hasVersion(version)) {
+      return earlierDecoder.decode(version, payload, type, rules -> decoder.apply(rules, payload));
+    }
+    CodecRules rules = selectRules(version, isNew);
+    return version == CodecVersion.CURRENT && payload.getCodecUnknown()
+        ? earlierDecoder.decodeFromUnknownSender(
+            rules, payload, type, bytes -> decoder.apply(codec, bytes))
+        : ThreadRules.callWithRules(rules, () -> decoder.apply(codec, payload));
   }
 
   private CodecRules getWriteRules() {

@@ -13,6 +13,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
@@ -875,6 +876,87 @@ final class CodecVersionTest implements TaskOwner {
     verifyRulesOfEachEntry();
   }
 
+  static final class EurosToCents extends StdConverter<Long, Long> {
+    @Override
+    public Long convert(Long euros) {
+      return euros * 100;
+    }
+  }
+
+  record Refund(@JsonDeserialize(converter = EurosToCents.class) Long cents) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"marked event", "event of version 3", "event in a step", "input", "child result"})
+  void valueThatDependsOnAnUnknownSenderParksTheRun(String source) {
+    String json = "{\"cents\":1200}";
+    Payload marked = createPayload(json).toBuilder().setCodecUnknown(true).build();
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE).getCodecBuilder().setVersion(CodecVersion.CURRENT);
+    Workflow<Refund, String> handler = (context, input) -> readEvent(context, Refund.class);
+    switch (source) {
+      case "marked event" -> addEvent("value", marked);
+      case "event of version 3" -> addEvent(json);
+      case "event in a step" -> {
+        addEvent("value", marked);
+        handler =
+            (context, input) -> {
+              var event = context.waitFor(EventKey.of("value", Refund.class));
+              return context.step("act", String.class, step -> event.payload().toString());
+            };
+      }
+      case "input" -> {
+        task.setInput(marked);
+        handler = (context, input) -> input.toString();
+      }
+      default -> {
+        var start = HistoryEntry.newBuilder().setRecordedAt(COMMIT_TIME);
+        start
+            .getStartChildBuilder()
+            .setRunId("child")
+            .setWorkflow("plan")
+            .setResult(ResultCode.RESULT_CODE_STARTED);
+        history.add(start.build());
+        var outcome =
+            ChildOutcome.newBuilder()
+                .setStatus(RunStatus.RUN_STATUS_COMPLETED)
+                .setResult(createPayload(json));
+        addEvent(
+            Limits.CHILD_EVENT_PREFIX + "child",
+            marked.toBuilder().setData(outcome.build().toByteString()).build());
+        handler =
+            (context, input) ->
+                context.startChild("child", "plan", null, Refund.class).awaitResult().toString();
+      }
+    }
+    task.setUnmarkedEventCount(source.equals("event of version 3") ? 1 : 0);
+
+    assertParksFor(ReplayAssumption.UNKNOWN_SENDERS_WERE_0_3_0, Refund.class, handler);
+
+    assumptions.add(ReplayAssumption.UNKNOWN_SENDERS_WERE_0_3_0);
+    assertThat(getResult(Refund.class, handler)).isEqualTo("Refund[cents=1200]");
+    assumptions.remove(ReplayAssumption.UNKNOWN_SENDERS_WERE_0_3_0);
+    assumptions.add(ReplayAssumption.UNKNOWN_SENDERS_WERE_CURRENT);
+    assertThat(getResult(Refund.class, handler)).isEqualTo("Refund[cents=120000]");
+  }
+
+  @Test
+  void assumptionAboutUnknownSendersLeavesOtherEventsAlone() {
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .setUnmarkedEventCount(1)
+        .getCodecBuilder()
+        .setVersion(CodecVersion.CURRENT);
+    assumptions.add(ReplayAssumption.UNKNOWN_SENDERS_WERE_0_3_0);
+    addEvent("{\"cents\":1200}");
+    addEvent("{\"cents\":12}");
+
+    assertThat(
+            getResult(
+                Void.class,
+                (context, input) ->
+                    readEvent(context, Refund.class) + readEvent(context, Refund.class)))
+        .isEqualTo("Refund[cents=1200]".repeat(2));
+  }
+
   @Override
   public Task getTask() {
     return task.build();
@@ -951,14 +1033,18 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   private void addEvent(String json) {
+    addEvent("value", createPayload(json));
+  }
+
+  private void addEvent(String name, Payload payload) {
     var event =
         MailboxEvent.newBuilder()
             .setSequence(history.size() + 1L)
-            .setName("value")
-            .setPayload(createPayload(json));
+            .setName(name)
+            .setPayload(payload);
     var wait =
         WaitEntry.newBuilder()
-            .addNames("value")
+            .addNames(name)
             .setOpenedAt(COMMIT_TIME - 1)
             .setResolution(WaitResolution.WAIT_RESOLUTION_EVENTS)
             .addEvents(event);
