@@ -10,6 +10,12 @@ public final class Limits {
   /** The most event names in one wait, and in the discarded names of a workflow. */
   public static final int MAX_NAME_COUNT = 256;
 
+  /** The most labels of a run, and of a filter. */
+  public static final int MAX_LABEL_COUNT = 16;
+
+  /** The most label names that one commit sets or removes. */
+  public static final int MAX_LABEL_CHANGES = 128;
+
   /** The most events in one outcome. A batch wait that asks for more receives this many. */
   public static final int MAX_OUTCOME_EVENTS = 1000;
 

@@ -4,12 +4,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes queries. A listing goes to the slot of its cursor, and any other to that of its run. */
 public final class Queries {
+  /** Releases up to 0.3.0 know only the field numbers and enum values below this one. */
+  public static final int FIRST_VERSION_4_NUMBER = 300;
+
   private Queries() {}
+
+  /** Returns a query that a node of 0.3.0 refuses if it would ignore a field of {@code filter}. */
+  public static Query createRunListing(ListRuns filter) {
+    return filter.getAllFields().keySet().stream()
+            .anyMatch(field -> field.getNumber() >= FIRST_VERSION_4_NUMBER)
+        ? Query.newBuilder().setSearchRuns(filter).build()
+        : Query.newBuilder().setListRuns(filter).build();
+  }
+
+  /** Returns the filter of a query that {@link #createRunListing} has created. */
+  public static ListRuns getRunFilter(Query query) {
+    return query.hasSearchRuns() ? query.getSearchRuns() : query.getListRuns();
+  }
 
   /** Returns the cursor of a listing, or null if {@code query} concerns one run. */
   public static @Nullable ListCursor findCursor(Query query) {
     return switch (query.getKindCase()) {
       case LIST_RUNS -> query.getListRuns().getCursor();
+      case SEARCH_RUNS -> query.getSearchRuns().getCursor();
       case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor();
       default -> null;
     };

@@ -3,6 +3,7 @@ package dev.mailrun.cli;
 import dev.mailrun.bench.BenchCommand;
 import dev.mailrun.cli.client.BackupCommand;
 import dev.mailrun.cli.client.ClusterCommand;
+import dev.mailrun.cli.client.CountCommand;
 import dev.mailrun.cli.client.DeadLettersCommand;
 import dev.mailrun.cli.client.DescribeCommand;
 import dev.mailrun.cli.client.EventsCommand;
@@ -72,6 +73,7 @@ public final class Main {
           new Subcommand("timeouts", TimeoutsCommand.class),
           new Subcommand("versions", VersionsCommand.class),
           new Subcommand("list", ListCommand.class),
+          new Subcommand("count", CountCommand.class),
           new Subcommand("dead-letters", DeadLettersCommand.class),
           new Subcommand("cluster", ClusterCommand.class),
           new Subcommand("backup", BackupCommand.class),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.net.http.HttpClient;
@@ -136,6 +137,39 @@ final class ConsoleTest {
     browser.waitForText(".footer", "No run matches");
     browser.typeText("#open-run input", "missing", Keys.ENTER);
     browser.waitForText(".alert", "run_not_found");
+  }
+
+  @Test
+  void searchByLabelsAndOpenWait() throws Exception {
+    startLabelled("label-1", MARKUP, "eu", "customs");
+    startLabelled("label-2", MARKUP, "eu", "payment");
+    startLabelled("label-3", MARKUP, "us", "customs");
+    startLabelled("label-4", "other", "eu", "customs");
+    signIn("#/run?id=label-1");
+    waitForMarkup("dd .label");
+
+    browser.executeScript("document.querySelector('dd .label').click()");
+    browser.waitForText(".footer", "3 in total");
+    waitForMarkup("tbody .label");
+    browser.typeText(".filter label:nth-child(2) [name=label]", "region:eu", Keys.ENTER);
+    browser.waitForText(".footer", "2 in total");
+    browser.clickLabel("main", "Count");
+    browser.waitForText(".count", "Matching runs: 2");
+    browser.typeText("[name=waitingFor]", "customs", Keys.ENTER);
+    browser.waitForText(".footer", "1 in total");
+    assertThat(browser.readTexts("tbody td:first-child")).containsExactly("label-1");
+    browser.typeText("[name=closed]", "in the last hour");
+    browser.clickLabel("main", "Search");
+    browser.waitForText(".footer", "No run matches");
+  }
+
+  private static void startLabelled(String runId, String customer, String region, String event)
+      throws Exception {
+    ObjectNode start = ApiClient.createObject().put("workflow", "wait-sequence");
+    start.putObject("input").putArray("waits").addObject().put("name", event);
+    start.putObject("labels").put("customer", customer).put("region", region);
+    http.requestWithRetry("PUT", "/v1/runs/" + runId, start.toString());
+    http.waitForOpenWait(runId);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,68 @@ class OperatorInterfaceTest {
     HistoryEntry entry = HistoryEntry.parseFrom(export.at("/entries/4/encoded").binaryValue());
     assertThat(entry.getWait().getEvents(0).getPayload().getData().toByteArray())
         .containsExactly(0, -1);
+  }
+
+  @Test
+  void commandsLabelFindAndCountRuns() throws Exception {
+    String script =
+        "{'operations':[{'op':'setLabel','name':'port','value':'nl:rtm'},{'op':'wait','name':'a'}]}";
+    run("start", "labelled-1", "script", script.replace('\'', '"'), "--label=customer:acme");
+    run("start", "labelled-2", "idle", "--label=customer:acme");
+    run("terminate", "labelled-2");
+    TestCluster.waitUntil(
+        "the script waits", () -> run("describe", "labelled-1").contains("Open wait"));
+
+    assertThat(run("describe", "labelled-1")).contains("customer:acme, port:nl:rtm");
+    assertThat(run("list", "--label=customer:acme", "--label=port:nl:rtm", "--waiting-for=a"))
+        .contains("labelled-1", "customer:acme, port:nl:rtm")
+        .doesNotContain("labelled-2");
+    assertThat(run("count", "--label=customer:acme")).isEqualTo("2");
+    assertThat(run("count", "--label=customer:acme", "--failure-type=Terminated")).isEqualTo("1");
+    assertThat(run("count", "--label=customer:acme", "--closed-newer-than=1h")).isEqualTo("1");
+    assertThat(run("count", "--label=customer:acme", "--closed-older-than=1h")).isEqualTo("0");
+    assertThat(run("count", "--label=customer:acme", "--retrying-step=a")).isEqualTo("0");
+    assertThat(cluster.runCommand("start", "labelled-3", "idle", "--label=acme").exitCode())
+        .isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
+  void invalidLabelsAndFiltersAreRefused() throws Exception {
+    String manyLabels =
+        IntStream.range(0, 17).mapToObj("'%d':''"::formatted).collect(joining(",", "{", "}"));
+    for (String labels :
+        List.of(
+            "[]",
+            "'a:b'",
+            "{'a':1}",
+            "{'a':null}",
+            "{'a':{}}",
+            "{'a:b':'c'}",
+            "{'':'c'}",
+            "{'a':'1','a':'2'}",
+            "{'a':'\\ud800'}",
+            "{'a':'" + "v".repeat(513) + "'}",
+            manyLabels)) {
+      String body = ("{'workflow':'idle','labels':" + labels + "}").replace('\'', '"');
+      assertThat(
+              http.requestWithRetry("PUT", "/v1/runs/refused", body).json().path("code").asText())
+          .as(labels)
+          .isEqualTo("invalid_argument");
+    }
+    for (String query :
+        List.of(
+            "label=a",
+            "label=:b",
+            "label=a:b&".repeat(17),
+            "waitingFor=",
+            "closedAfter=x",
+            "waitingFor=a&waitingFor=b")) {
+      for (String path : List.of("/v1/runs?", "/v1/run-count?")) {
+        assertThat(http.get(path + query).json().path("code").asText())
+            .as(path + query)
+            .isEqualTo("invalid_argument");
+      }
+    }
   }
 
   @Test
@@ -214,6 +278,7 @@ class OperatorInterfaceTest {
         List.of(
             "/v1/runs/api",
             "/v1/runs",
+            "/v1/run-count?label=a:b&waitingFor=c",
             "/v1/dead-letters",
             "/v1/cluster",
             "/health/ready",

@@ -6,6 +6,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Builds commands from validated arguments, and interprets their results. */
@@ -16,8 +17,10 @@ final class Commands {
     return Command.newBuilder().setRunId(Names.requireValid("runId", runId));
   }
 
-  static StartRun.Builder createStart(PayloadCodec codec, String workflow, @Nullable Object input) {
+  static StartRun.Builder createStart(
+      PayloadCodec codec, String workflow, @Nullable Object input, Map<String, String> labels) {
     var start = StartRun.newBuilder().setWorkflow(Names.requireValid("workflow", workflow));
+    Names.encodeLabels(labels).forEach(start::addLabels);
     return input == null
         ? start
         : start.setInput(Payloads.encodeUnchanged(codec, input, Object.class));

@@ -15,6 +15,7 @@ import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -69,14 +70,28 @@ public final class MailrunClient implements AutoCloseable {
 
   /** Starts a run of {@code workflow}, unless a run with this ID exists. */
   public StartResult start(String runId, String workflow, @Nullable Object input) {
-    Command command = createCommand(runId).setStart(createStart(codec, workflow, input)).build();
+    return start(runId, workflow, input, Map.of());
+  }
+
+  /** Starts a run with up to 16 {@code labels}. A run that exists keeps its own. */
+  public StartResult start(
+      String runId, String workflow, @Nullable Object input, Map<String, String> labels) {
+    Command command =
+        createCommand(runId).setStart(createStart(codec, workflow, input, labels)).build();
     return Commands.toStartResult(checkConflict(execute(command)));
   }
 
-  /** Does the same as {@link #start} without blocking. */
+  /** Does the same as {@link #start(String, String, Object)} without blocking. */
   public CompletableFuture<StartResult> startAsync(
       String runId, String workflow, @Nullable Object input) {
-    Command command = createCommand(runId).setStart(createStart(codec, workflow, input)).build();
+    return startAsync(runId, workflow, input, Map.of());
+  }
+
+  /** Does the same as {@link #start(String, String, Object, Map)} without blocking. */
+  public CompletableFuture<StartResult> startAsync(
+      String runId, String workflow, @Nullable Object input, Map<String, String> labels) {
+    Command command =
+        createCommand(runId).setStart(createStart(codec, workflow, input, labels)).build();
     return executeAsync(command, result -> Commands.toStartResult(checkConflict(result)));
   }
 
@@ -119,8 +134,21 @@ public final class MailrunClient implements AutoCloseable {
       ReferenceId referenceId,
       String workflow,
       @Nullable Object input) {
+    return sendWithStart(runId, key, payload, referenceId, workflow, input, Map.of());
+  }
+
+  /** Also gives the run {@code labels}, if this call starts it. */
+  public <T> SendResult sendWithStart(
+      String runId,
+      EventKey<T> key,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      String workflow,
+      @Nullable Object input,
+      Map<String, String> labels) {
     var send =
-        createSend(codec, key, payload, referenceId).setStart(createStart(codec, workflow, input));
+        createSend(codec, key, payload, referenceId)
+            .setStart(createStart(codec, workflow, input, labels));
     return executeSend(createCommand(runId).setSend(send).build());
   }
 
@@ -264,6 +292,11 @@ public final class MailrunClient implements AutoCloseable {
   /** Lists the matching runs of the whole cluster, in no particular order. */
   public Stream<RunInfo> listRuns(RunFilter filter) {
     return reader.listRuns(filter);
+  }
+
+  /** Counts the runs that {@link #listRuns} would return. */
+  public long countRuns(RunFilter filter) {
+    return reader.countRuns(filter);
   }
 
   /** Lists the unacknowledged dead letters of the whole cluster. */

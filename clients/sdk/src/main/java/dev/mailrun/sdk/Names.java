@@ -1,6 +1,9 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.Limits;
+import java.util.List;
+import java.util.Map;
 
 /** Validates IDs and names before they are encoded. It is public for the SDK's other packages. */
 public final class Names {
@@ -29,5 +32,39 @@ public final class Names {
               .formatted(parameterName, byteCount, Limits.MAX_NAME_BYTES));
     }
     return value;
+  }
+
+  /** Like {@link #requireValid}, but also rejects a colon. */
+  public static String requireLabelName(String name) {
+    if (requireValid("the label name", name).indexOf(LabelTexts.SEPARATOR) >= 0) {
+      throw new IllegalArgumentException("the label name \"" + name + "\" contains a colon");
+    }
+    return name;
+  }
+
+  /** Validates a label, whose value may be empty, and returns it as name:value. */
+  public static String encodeLabel(String name, String value) {
+    return LabelTexts.formatLabel(
+        requireLabelName(name),
+        value.isEmpty() ? value : requireValid("the value of label \"" + name + "\"", value));
+  }
+
+  /** Validates and encodes the labels of a start, in the order of their names. */
+  public static List<String> encodeLabels(Map<String, String> labels) {
+    if (labels.isEmpty()) {
+      return List.of();
+    }
+    requireLabelCount(labels.size());
+    return labels.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .map(label -> encodeLabel(label.getKey(), label.getValue()))
+        .toList();
+  }
+
+  static void requireLabelCount(int count) {
+    if (count > Limits.MAX_LABEL_COUNT) {
+      throw new IllegalArgumentException(
+          "there are %d labels, expected at most %d".formatted(count, Limits.MAX_LABEL_COUNT));
+    }
   }
 }

@@ -1,8 +1,10 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.RunDescription;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -30,7 +32,8 @@ public record RunInfo(
     int historyLength,
     long eventCount,
     long unreadCount,
-    long deadLetterCount) {
+    long deadLetterCount,
+    Map<String, String> labels) {
 
   static RunInfo fromProto(RunDescription run) {
     return new RunInfo(
@@ -51,7 +54,8 @@ public record RunInfo(
         run.getHistoryLength(),
         run.getEventCount(),
         run.getUnreadCount(),
-        run.getDeadLetterCount());
+        run.getDeadLetterCount(),
+        LabelTexts.toMap(run.getLabelsList()));
   }
 
   static Optional<Instant> toOptionalInstant(long epochMillis) {

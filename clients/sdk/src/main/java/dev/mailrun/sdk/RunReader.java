@@ -10,6 +10,7 @@ import dev.mailrun.protocol.GetReply;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.ListEvents;
+import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -18,6 +19,7 @@ import dev.mailrun.protocol.ReplyAddress;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunSearch;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
 import java.util.Iterator;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
@@ -131,13 +134,39 @@ final class RunReader {
 
   Stream<RunInfo> listRuns(RunFilter filter) {
     return streamPages(
-            Query.newBuilder().setListRuns(filter.toProto().setLimit(PAGE_SIZE)),
+            filter.toProto().setLimit(PAGE_SIZE),
+            request -> search(request, RunSearch::readPage),
             QueryResult::getRunsList,
-            (query, page) -> {
-              query.getListRunsBuilder().setCursor(page.getNextCursor());
+            (request, page) -> {
+              request.setCursor(page.getNextCursor());
               return page.hasNextCursor();
             })
         .map(RunInfo::fromProto);
+  }
+
+  long countRuns(RunFilter filter) {
+    return requireOk(search(filter.toProto(), RunSearch::countRuns)).getRunCount();
+  }
+
+  /** An interrupt cancels {@code operation}, so that a count starts no further query. */
+  private QueryResult search(
+      ListRuns.Builder filter, Function<RunSearch, CompletableFuture<QueryResult>> operation) {
+    var result = new AtomicReference<CompletableFuture<QueryResult>>();
+    try {
+      return awaitResult(
+          callback -> {
+            result.set(operation.apply(new RunSearch(filter.build(), this::startQuery)));
+            var unused = requireNonNull(result.get()).thenAccept(callback);
+          });
+    } finally {
+      Optional.ofNullable(result.get()).ifPresent(future -> future.cancel(false));
+    }
+  }
+
+  private CompletableFuture<QueryResult> startQuery(Query query) {
+    var result = new CompletableFuture<QueryResult>();
+    session.query(query, timeoutNanos, result::complete);
+    return result;
   }
 
   Stream<DeadLetterInfo> listDeadLetters() {
@@ -151,11 +180,19 @@ final class RunReader {
         .map(DeadLetterInfo::fromProto);
   }
 
-  /** {@code advanceQuery} moves the query past a page, and returns whether another page follows. */
   private <T> Stream<T> streamPages(
       Query.Builder query,
       Function<QueryResult, List<T>> itemsOfPage,
       BiPredicate<Query.Builder, QueryResult> advanceQuery) {
+    return streamPages(query, this::execute, itemsOfPage, advanceQuery);
+  }
+
+  /** {@code advanceQuery} moves the query past a page, and returns whether another page follows. */
+  private static <Q, T> Stream<T> streamPages(
+      Q query,
+      Function<Q, QueryResult> pageReader,
+      Function<QueryResult, List<T>> itemsOfPage,
+      BiPredicate<Q, QueryResult> advanceQuery) {
     var spliterator =
         new Spliterators.AbstractSpliterator<T>(Long.MAX_VALUE, Spliterator.ORDERED) {
           private Iterator<T> items = List.<T>of().iterator();
@@ -164,7 +201,7 @@ final class RunReader {
           @Override
           public boolean tryAdvance(Consumer<? super T> action) {
             while (!items.hasNext() && hasNextPage) {
-              QueryResult page = requireOk(execute(query));
+              QueryResult page = requireOk(pageReader.apply(query));
               items = itemsOfPage.apply(page).iterator();
               hasNextPage = advanceQuery.test(query, page);
             }
@@ -181,8 +218,12 @@ final class RunReader {
   private QueryResult execute(Query.Builder query) {
     Query built = query.build();
     long queryTimeoutNanos = timeoutNanos + MILLISECONDS.toNanos(Queries.getWaitMillis(built));
+    return awaitResult(callback -> session.query(built, queryTimeoutNanos, callback));
+  }
+
+  private QueryResult awaitResult(Consumer<Consumer<QueryResult>> request) {
     try {
-      return session.await(callback -> session.query(built, queryTimeoutNanos, callback));
+      return session.await(request);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return Results.toQueryResult(

@@ -48,6 +48,8 @@ final class CallTrace {
           "loop",
           "shield",
           "setStatusValue",
+          "setLabel",
+          "removeLabel",
           "getVersion",
           "retireVersion",
           "awaitResults");

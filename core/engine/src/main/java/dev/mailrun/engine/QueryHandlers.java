@@ -22,6 +22,7 @@ import dev.mailrun.engine.query.RunQueryHandler;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
@@ -41,7 +42,7 @@ public final class QueryHandlers {
       case GET_EVENT -> new GetEventHandler();
       case GET_REPLY -> new GetReplyHandler();
       case READ_HISTORY -> new ReadHistoryHandler();
-      case LIST_RUNS -> new ListRunsHandler();
+      case LIST_RUNS, SEARCH_RUNS -> new ListRunsHandler();
       case LIST_DEAD_LETTERS -> new ListDeadLettersHandler();
       case FIND_RECEIVER -> new FindReceiverHandler();
       case KIND_NOT_SET -> null;
@@ -58,6 +59,11 @@ public final class QueryHandlers {
     return permissions.stream().anyMatch(permission -> handler.isPermitted(permission, query))
         ? null
         : handler.getPermission();
+  }
+
+  /** Returns whether a cluster at state machine {@code version} answers {@code query}. */
+  public static boolean isSupported(Query query, int version) {
+    return version > Limits.MIN_SUPPORTED_VERSION || !query.hasSearchRuns();
   }
 
   /** Returns the refusal of {@code query}, or null if it is valid. */

@@ -2,6 +2,7 @@ package dev.mailrun.engine;
 
 import dev.mailrun.engine.deadletter.DeadLetterIndex;
 import dev.mailrun.engine.index.IndexSchema;
+import dev.mailrun.engine.label.LabelIndex;
 import dev.mailrun.engine.outbox.OutboxIndex;
 import dev.mailrun.engine.retention.RetentionIndex;
 import dev.mailrun.engine.task.DispatchIndex;
@@ -16,7 +17,8 @@ final class RunIndexes {
           DispatchIndex.PARKED,
           new OutboxIndex(),
           new RetentionIndex(),
-          new DeadLetterIndex());
+          new DeadLetterIndex(),
+          new LabelIndex());
 
   private RunIndexes() {}
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
 @JsonSubTypes({
   @JsonSubTypes.Type(name = "wait", value = ScriptOperation.Wait.class),
+  @JsonSubTypes.Type(name = "setLabel", value = ScriptOperation.SetLabel.class),
   @JsonSubTypes.Type(name = "step", value = ScriptOperation.Step.class),
   @JsonSubTypes.Type(name = "startChild", value = ScriptOperation.StartChild.class),
 })
@@ -75,6 +76,15 @@ public sealed interface ScriptOperation {
       } catch (IOException e) {
         return TextNode.valueOf(new String(payload, UTF_8));
       }
+    }
+  }
+
+  /** Gives the run a label. */
+  record SetLabel(String name, String value) implements ScriptOperation {
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      context.setLabel(name, value);
+      return createResult();
     }
   }
 

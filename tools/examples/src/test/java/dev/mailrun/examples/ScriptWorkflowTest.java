@@ -76,6 +76,14 @@ class ScriptWorkflowTest {
   }
 
   @Test
+  void setLabelLabelsTheRun() throws Exception {
+    startScript("a", "{'op':'setLabel','name':'customer','value':'acme'}");
+
+    assertThat(getResults("a")).isEqualTo("[{}]");
+    assertThat(client.describe("a").orElseThrow().labels()).containsEntry("customer", "acme");
+  }
+
+  @Test
   void stepFailsTheRunBeforeFailUntil() {
     startScript("a", "{'op':'step','name':'s','failUntil':" + Long.MAX_VALUE + "}");
 

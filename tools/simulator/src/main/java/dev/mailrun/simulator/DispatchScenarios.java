@@ -142,7 +142,7 @@ final class DispatchScenarios {
   }
 
   /** The stack trace is stored in the run, and would differ with the caller of the simulator. */
-  private static RuntimeException createFailure() {
+  static RuntimeException createFailure() {
     var failure = new IllegalStateException("the dependency is down");
     failure.setStackTrace(new StackTraceElement[0]);
     return failure;

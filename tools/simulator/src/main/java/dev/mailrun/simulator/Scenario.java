@@ -63,6 +63,7 @@ enum Scenario {
   DEPARTING_BUILDS(DispatchScenarios::parkAfterEveryBuild),
   ADDED_CATCH(DispatchScenarios::addCatchAfterRestart),
   PIPELINING(PipeliningScenario::run),
+  LABELS(LabelScenario::run),
   REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   REPLIES(ReplyScenario::run, ReplyScenario::drawShape),

@@ -25,7 +25,9 @@ public enum Table {
   LISTING(9),
   DEAD_LETTERS(10),
   /** The applied position and configuration of each local replica. It is never in a snapshot. */
-  REPLICAS(11);
+  REPLICAS(11),
+  /** Runs by label, and then as in {@link #LISTING}. */
+  LABELS(22);
 
   private final int formatId;
 

@@ -1,10 +1,12 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.protocol.LabelTexts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,6 +34,7 @@ public final class DescribeCommand extends ClientCommand {
         .addField("Run", "runId")
         .addField("Workflow", "workflow")
         .add("Status", DescribeCommand::formatStatus)
+        .add("Labels", DescribeCommand::formatLabels)
         .addTime("Started", "startedAt")
         .addTime("Closed", "closedAt")
         .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
@@ -45,6 +48,13 @@ public final class DescribeCommand extends ClientCommand {
         .addField("Parent", "parentRunId")
         .addField("Follow-up", "followUpRunId")
         .printRecord(output, answer);
+  }
+
+  static String formatLabels(JsonNode run) {
+    return run.path("labels")
+        .propertyStream()
+        .map(label -> LabelTexts.formatLabel(label.getKey(), label.getValue().asText()))
+        .collect(Collectors.joining(", "));
   }
 
   static String formatWait(JsonNode wait) {

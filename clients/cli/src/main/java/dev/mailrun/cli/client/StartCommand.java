@@ -1,12 +1,16 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.PrintableText;
 import dev.mailrun.protocol.TextFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,16 +31,31 @@ public final class StartCommand extends ClientCommand {
   @Option(names = "--file", paramLabel = "FILE", description = "Read the input; - is stdin.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--label",
+      paramLabel = "NAME:VALUE",
+      description = "A label of the run. It may be repeated.")
+  private List<String> labels = new ArrayList<>();
+
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     byte[] payload = PayloadSource.readPayload(input, file);
     String source = TextFiles.decodeText(payload, "The input");
     PayloadSource.checkJson(payload, "The input", "");
-    JsonNode body =
+    ObjectNode body =
         ApiClient.createObject()
             .put("workflow", workflow)
             .putRawValue("input", new RawValue(source));
+    labels.forEach(label -> addLabel(body.withObjectProperty("labels"), label));
     return client.call(ApiRequest.of("PUT", "v1", "runs", runId).withJson(body));
+  }
+
+  private static void addLabel(ObjectNode valuesByName, String label) {
+    if (label.indexOf(LabelTexts.SEPARATOR) < 0 || valuesByName.has(LabelTexts.getName(label))) {
+      throw new IllegalArgumentException(
+          "--label is \"" + label + "\"; expected NAME:VALUE, and each name only once");
+    }
+    valuesByName.put(LabelTexts.getName(label), LabelTexts.getValue(label));
   }
 
   @Override

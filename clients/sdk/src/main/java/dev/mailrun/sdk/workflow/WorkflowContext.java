@@ -271,6 +271,19 @@ public interface WorkflowContext {
   /** Publishes {@code value} to readers of the run, with the next wait, step or result. */
   void setStatusValue(Object value);
 
+  /**
+   * Gives the run a label, by which a search finds it, with the next wait, step or result. Labels
+   * outlive {@link #continueAsNew}, and a 17th parks the run. The call has no history entry, so a
+   * deploy may add or remove it without a version; a run that has passed it is not changed.
+   *
+   * @param name 1 to 512 bytes without a colon
+   * @param value up to 512 bytes
+   */
+  void setLabel(String name, String value);
+
+  /** Removes the label {@code name} if the run has it, in the same way as {@link #setLabel}. */
+  void removeLabel(String name);
+
   /** Returns a logger that is silent while the handler replays or suspends. */
   Logger logger();
 }

@@ -1,5 +1,7 @@
 package dev.mailrun.engine.command;
 
+import static dev.mailrun.protocol.Queries.FIRST_VERSION_4_NUMBER;
+
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -14,8 +16,6 @@ import java.util.List;
  * version.
  */
 public final class FieldVersions {
-
-  private static final int FIRST_VERSION_4_NUMBER = 300;
 
   /**
    * Version 3 ignores the mark, like 0.3.0, and version 4 assumes it for all that version 3 stored.

@@ -2,7 +2,6 @@ package dev.mailrun.engine.index;
 
 import dev.mailrun.engine.item.RunKeys;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * The key format of LISTING: a {@link DueIndex} key with the start time as its time, and with the
@@ -34,11 +33,5 @@ public final class ListingIndex {
             .put(key, 0, STATUS_OFFSET)
             .put(key, STATUS_OFFSET + 1, key.length - STATUS_OFFSET - 1)
             .array();
-  }
-
-  /** Compares two keys of one slot by workflow, start time and run ID. */
-  public static int compareAfterStatus(byte[] left, byte[] right) {
-    return Arrays.compareUnsigned(
-        left, STATUS_OFFSET + 1, left.length, right, STATUS_OFFSET + 1, right.length);
   }
 }

@@ -18,6 +18,7 @@ import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.keyscheme.KeySchemes;
+import dev.mailrun.engine.label.Labels;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -53,6 +54,7 @@ public final class Lifecycle {
       run.record.setRestored(start.getRestored());
     }
     run.payloads.beginCodecMarks(0);
+    Labels.initializeLabels(run, start.getLabelsList());
     if (start.hasInput()) {
       run.record.setInput(run.payloads.store(start.getInput()));
     }

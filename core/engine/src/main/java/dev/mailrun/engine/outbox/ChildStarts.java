@@ -121,6 +121,7 @@ final class ChildStarts {
         StartRun.newBuilder()
             .setWorkflow(child.getWorkflow())
             .setInput(Outbox.markOwnPayload(run, child.getInput(), context))
+            .addAllLabels(child.getLabelsList())
             .setRequestToken(Identifiers.computeDeliveryToken(instanceId, deliveryId))
             .setParentRunId(run.runId)
             .setParentInstanceId(instanceId);

@@ -19,6 +19,7 @@ public final class ListDeadLettersHandler extends ListingHandler {
       KeyValueReader store,
       KeyValueReader.Cursor keys,
       byte[] startKey,
+      int endSlot,
       Query query,
       LogContext context,
       QueryResult.Builder page) {

@@ -5,36 +5,54 @@ import static dev.mailrun.engine.command.Checks.checkText;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.label.LabelChecks;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Slots;
 import org.jspecify.annotations.Nullable;
 
-/** Lists runs by a filter, or those whose wait is overdue. */
+/** Lists or counts runs by a filter. */
 public final class ListRunsHandler extends ListingHandler {
   /** Returns {@code query} with {@code now} as the time at which waits are overdue. */
   public static Query addTime(Query query, long now) {
-    return query.hasListRuns()
-        ? query.toBuilder().setListRuns(query.getListRuns().toBuilder().setOverdueAt(now)).build()
+    ListRuns filter = Queries.getRunFilter(query);
+    return filter.getOverdue()
+        ? Queries.createRunListing(filter.toBuilder().setOverdueAt(now).build())
         : query;
   }
 
   @Override
   public void validateQuery(Query query) {
     super.validateQuery(query);
-    checkText("workflow", query.getListRuns().getWorkflow(), Limits.MAX_NAME_BYTES);
-    check(
-        query.getListRuns().getStatus() != RunStatus.UNRECOGNIZED,
-        "status is not a known run status");
+    ListRuns filter = Queries.getRunFilter(query);
+    checkText("workflow", filter.getWorkflow(), Limits.MAX_NAME_BYTES);
+    check(filter.getStatus() != RunStatus.UNRECOGNIZED, "status is not a known run status");
+    LabelChecks.checkFilterLabels(filter.getLabelsList());
+    checkText("waitingFor", filter.getWaitingFor(), Limits.MAX_NAME_BYTES);
+    checkText("failureType", filter.getFailureType(), Limits.MAX_NAME_BYTES);
+    checkText("retryingStep", filter.getRetryingStep(), Limits.MAX_NAME_BYTES);
+    check(getEndSlot(query) > filter.getCursor().getSlot(), "endSlot must follow the cursor");
   }
 
   @Override
   protected Table selectIndex(Query query) {
-    return query.getListRuns().getOverdue() ? Table.TIMERS : Table.LISTING;
+    ListRuns filter = Queries.getRunFilter(query);
+    if (filter.getLabelsCount() > 0) {
+      return Table.LABELS;
+    }
+    return filter.getOverdue() ? Table.TIMERS : Table.LISTING;
+  }
+
+  @Override
+  protected int getEndSlot(Query query) {
+    int endSlot = Queries.getRunFilter(query).getEndSlot();
+    return endSlot == 0 ? Slots.COUNT : endSlot;
   }
 
   @Override
@@ -42,12 +60,15 @@ public final class ListRunsHandler extends ListingHandler {
       KeyValueReader store,
       KeyValueReader.Cursor keys,
       byte[] startKey,
+      int endSlot,
       Query query,
       LogContext context,
       QueryResult.Builder page) {
-    ListRuns filter = query.getListRuns();
-    if (filter.getOverdue()) {
-      return new OverdueListing(store, filter, context.clock(), page).fillPage(keys, startKey);
+    ListRuns filter = Queries.getRunFilter(query);
+    var budget = new ScanBudget();
+    var runs = new RunPage(store, filter, context.clock(), budget, page);
+    if (selectIndex(query) == Table.TIMERS) {
+      return new OverdueListing(filter, budget, runs).fillPage(keys, startKey);
     }
     if (context.upgrader().isObsoleteCursor(startKey)) {
       page.setCode(RESULT_CODE_INVALID_ARGUMENT)
@@ -55,6 +76,6 @@ public final class ListRunsHandler extends ListingHandler {
               "pageToken is from a node of an earlier release, and may be in the order of 0.1.0; list again without it");
       return null;
     }
-    return new RunListing(store, filter, context.clock(), page).fillPage(keys, startKey);
+    return new RunListing(filter, keys, budget, runs).fillPage(startKey, endSlot);
   }
 }

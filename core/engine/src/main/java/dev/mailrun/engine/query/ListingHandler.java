@@ -59,28 +59,35 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
             ? Slots.encodeKeyPrefix(cursor.getSlot())
             : cursor.getAfterKey().toByteArray();
     QueryResult.Builder page = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
+    int endSlot = Math.min(slots.endSlot(), getEndSlot(query));
     byte[] nextKey;
     try (KeyValueReader.Cursor keys =
-        store.openCursor(selectIndex(query), Slots.encodeKeyPrefix(slots.endSlot()))) {
-      nextKey = fillPage(store, keys, startKey, query, context, page);
+        store.openCursor(selectIndex(query), Slots.encodeKeyPrefix(endSlot))) {
+      nextKey = fillPage(store, keys, startKey, endSlot, query, context, page);
     }
     if (nextKey != null) {
       page.getNextCursorBuilder()
           .setSlot(RunKeys.decodeSlot(nextKey))
           .setAfterKey(ByteString.copyFrom(nextKey));
-    } else if (slots.endSlot() < Slots.COUNT && page.getCode() == RESULT_CODE_OK) {
-      page.getNextCursorBuilder().setSlot(slots.endSlot());
+    } else if (endSlot < Slots.COUNT && page.getCode() == RESULT_CODE_OK) {
+      page.getNextCursorBuilder().setSlot(endSlot);
     }
     return page.build();
   }
 
   protected abstract Table selectIndex(Query query);
 
+  /** Returns the slot before which {@code query} ends, even if its partition does not. */
+  protected int getEndSlot(Query query) {
+    return Slots.COUNT;
+  }
+
   /** Returns the start key of the next page, or null at the end of {@code keys}. */
   protected abstract byte @Nullable [] fillPage(
       KeyValueReader store,
       KeyValueReader.Cursor keys,
       byte[] startKey,
+      int endSlot,
       Query query,
       LogContext context,
       QueryResult.Builder page);

@@ -1,134 +1,178 @@
 package dev.mailrun.engine.query;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.index.ListingIndex;
 import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.label.LabelIndex;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.time.Millis;
-import dev.mailrun.engine.time.PartitionClock;
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
-import dev.mailrun.protocol.QueryResult;
-import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of runs, ordered by slot, workflow, start time and run ID. LISTING groups a slot's keys
- * by status, which changes between pages, so the groups are merged: a run keeps its position, and
- * is neither repeated nor omitted. Each key range that the filter excludes is skipped with a seek.
+ * One page of runs from LISTING or LABELS, ordered by slot and then by position: workflow, start
+ * time and run ID. Both indexes group their keys by status, which changes between pages, so the
+ * groups are merged: a run keeps its position, and is neither repeated nor omitted.
+ *
+ * <p>The labels of a filter are intersected by seeking each to the position of the previous one, so
+ * the cost follows the rarest. Each key range that the filter excludes is skipped with a seek too.
  */
 final class RunListing {
   /** Replaces the status in a cursor, which tells it from one in an obsolete order. */
   private static final int CURSOR_STATUS = 0;
 
-  private final KeyValueReader store;
+  private static final int POSITION_OFFSET = RunKeys.SLOT_BYTES + 1;
+  private static final byte[] FIRST_POSITION = {};
+
   private final ListRuns filter;
-  private final PartitionClock clock;
-  private final QueryResult.Builder page;
+  private final KeyReader keys;
+  private final ScanBudget budget;
+  private final RunPage page;
+  private final List<RunStatus> statuses;
 
-  private long pageBytes;
-  private int seekCount;
+  /** The first is the one that a slot has last lacked, and so probably the rarest. */
+  private final List<ByteString> labels;
 
-  RunListing(
-      KeyValueReader store, ListRuns filter, PartitionClock clock, QueryResult.Builder page) {
-    this.store = store;
+  RunListing(ListRuns filter, KeyValueReader.Cursor cursor, ScanBudget budget, RunPage page) {
     this.filter = filter;
-    this.clock = clock;
-
+    this.keys = new KeyReader(cursor, budget);
+    this.budget = budget;
     this.page = page;
+    statuses = RunConditions.listStatuses(filter);
+    labels = new ArrayList<>(filter.getLabelsList().asByteStringList());
   }
 
-  /** Returns the start key of the next page, or null at the end of {@code keys}. */
-  byte @Nullable [] fillPage(KeyValueReader.Cursor keys, byte[] startKey) {
-    byte[] position = startKey;
-    while (!isPageFull()) {
-      int slot = RunKeys.decodeSlot(position);
-
-      // Holds the next key of each status in the slot.
-      var heads = new PriorityQueue<byte[]>(ListingIndex::compareAfterStatus);
-      findHeads(keys, position, heads);
-      while (!heads.isEmpty()) {
-        byte[] key = heads.remove();
-        if (isPageFull()) {
-          return ListingIndex.insertStatus(ListingIndex.removeStatus(key), CURSOR_STATUS);
-        }
-        if (seekInSlot(keys, visitKey(key))
-            && ListingIndex.decodeStatus(keys.getKey()) == ListingIndex.decodeStatus(key)) {
-          heads.add(keys.getKey());
-        }
+  /** Returns the start key of the next page, or null once it has reached {@code endSlot}. */
+  byte @Nullable [] fillPage(byte[] startKey, int endSlot) {
+    int slot = RunKeys.decodeSlot(startKey);
+    byte[] position =
+        Arrays.copyOfRange(startKey, Math.min(POSITION_OFFSET, startKey.length), startKey.length);
+    while (slot < endSlot && !statuses.isEmpty()) {
+      if (budget.isExhausted()) {
+        return encodeCursor(slot, position);
       }
-      if (!keys.seek(Slots.encodeKeyPrefix(slot + 1))) {
-        return null;
+      byte[] nextPosition = hasAllLabels(slot) ? scanSlot(slot, position) : null;
+      if (nextPosition != null) {
+        return encodeCursor(slot, nextPosition);
       }
-      position = Slots.encodeKeyPrefix(RunKeys.decodeSlot(keys.getKey()));
+      slot = labels.isEmpty() ? keys.findUsedSlot(slot + 1) : slot + 1;
+      position = FIRST_POSITION;
     }
-    return position;
+    return null;
   }
 
-  private boolean isPageFull() {
-    return page.getRunsCount() == RunQueries.getPageSize(filter.getLimit())
-        || pageBytes >= Limits.PAGE_BYTES
-        || seekCount >= ListingHandler.MAX_STORE_OPERATIONS;
-  }
-
-  /** Adds the first key at or after {@code position} in its slot, for each status of the filter. */
-  private void findHeads(KeyValueReader.Cursor keys, byte[] position, PriorityQueue<byte[]> heads) {
-    byte[] dueKey = ListingIndex.removeStatus(position);
-    int status = Math.max(filter.getStatusValue(), 1);
-    int lastStatus = filter.getStatusValue() == 0 ? Byte.MAX_VALUE : filter.getStatusValue();
-    while (status <= lastStatus && seekInSlot(keys, ListingIndex.insertStatus(dueKey, status))) {
-      byte[] key = keys.getKey();
-      if (ListingIndex.decodeStatus(key) == status) {
-        heads.add(key);
+  private boolean hasAllLabels(int slot) {
+    for (int index = 0; index < labels.size(); index++) {
+      byte[] prefix = LabelIndex.encodePrefix(slot, labels.get(index));
+      if (keys.seekInPrefix(prefix, FIRST_POSITION) == null) {
+        Collections.rotate(labels.subList(0, index + 1), 1);
+        return false;
       }
-      status = Math.max(status + 1, ListingIndex.decodeStatus(key));
     }
+    return true;
   }
 
-  private boolean seekInSlot(KeyValueReader.Cursor keys, byte[] seekKey) {
-    seekCount++;
-    return keys.seek(seekKey) && RunKeys.decodeSlot(keys.getKey()) == RunKeys.decodeSlot(seekKey);
+  /** Returns the bytes before the status, for each key range that a run must be in. */
+  private List<byte[]> listPrefixes(int slot) {
+    return labels.isEmpty()
+        ? List.of(Slots.encodeKeyPrefix(slot))
+        : labels.stream().map(label -> LabelIndex.encodePrefix(slot, label)).toList();
   }
 
-  /** Lists the run of {@code key} if it matches, and returns a greater key that skips no match. */
-  private byte[] visitKey(byte[] key) {
-    DueIndex.Entry entry = DueIndex.decodeKey(ListingIndex.removeStatus(key));
-    byte[] seekKey = findNextCandidate(key, entry);
-    if (seekKey != null) {
-      return seekKey;
+  /** Returns the position at which the page became full, or null at the end of the slot. */
+  private byte @Nullable [] scanSlot(int slot, byte[] startPosition) {
+    var groups =
+        new PriorityQueue<StatusGroup>(
+            (left, right) -> Arrays.compareUnsigned(left.position, right.position));
+    List<byte[]> prefixes = listPrefixes(slot);
+    for (RunStatus status : statuses) {
+      var group = new StatusGroup(prefixes, status, startPosition);
+      if (group.seekRanges()) {
+        groups.add(group);
+      }
     }
-    Run run = ListingHandler.readRun(store, RunKeys.encodeRunKey(entry.runId()));
-    clock.adjustCopy(run.record);
-    RunDescription description = RunQueries.describeRun(run, false).build();
-    page.addRuns(description);
-    pageBytes += description.getSerializedSize();
-    return Arrays.copyOf(key, key.length + 1);
+    while (!groups.isEmpty()) {
+      StatusGroup group = groups.remove();
+      if (page.isFull()) {
+        return group.position;
+      }
+      if ((!group.isMatch || visitRun(slot, group)) && group.seekRanges()) {
+        groups.add(group);
+      }
+    }
+    return null;
   }
 
-  /** Returns null if {@code key} matches, and otherwise a greater key that skips no match. */
-  private byte @Nullable [] findNextCandidate(byte[] key, DueIndex.Entry entry) {
-    int slot = entry.slot();
-    int status = ListingIndex.decodeStatus(key);
+  /** Moves {@code group} past its run and no other match. Returns false if none can follow. */
+  private boolean visitRun(int slot, StatusGroup group) {
+    DueIndex.Entry entry =
+        DueIndex.decodeKey(KeyReader.joinKey(Slots.encodeKeyPrefix(slot), group.position));
     if (!filter.getWorkflow().isEmpty() && !entry.workflow().equals(filter.getWorkflow())) {
-      byte[] prefix =
-          ListingIndex.insertStatus(DueIndex.encodePrefix(slot, filter.getWorkflow()), status);
-      return Arrays.compareUnsigned(key, prefix) < 0
-          ? prefix
-          : ListingIndex.insertStatus(Slots.encodeKeyPrefix(slot), status + 1);
+      byte[] workflowStart = encodePosition(filter.getWorkflow(), 0);
+      boolean precedesWorkflow = Arrays.compareUnsigned(group.position, workflowStart) < 0;
+      group.position = workflowStart;
+      return precedesWorkflow;
     }
-    long seekTime;
     if (filter.hasStartedAfter() && entry.dueTime() <= filter.getStartedAfter()) {
-      seekTime = Millis.addSaturated(filter.getStartedAfter(), 1);
+      group.position =
+          encodePosition(entry.workflow(), Millis.addSaturated(filter.getStartedAfter(), 1));
     } else if (filter.hasStartedBefore() && entry.dueTime() >= filter.getStartedBefore()) {
-      seekTime = Long.MAX_VALUE;
+      group.position = encodePosition(entry.workflow(), Long.MAX_VALUE);
     } else {
-      return null;
+      page.addIndexedRun(entry.runId());
+      group.position = Arrays.copyOf(group.position, group.position.length + 1);
     }
+    return true;
+  }
+
+  private static byte[] encodePosition(String workflow, long startedAt) {
+    byte[] key = DueIndex.encodeSeekKey(0, workflow, startedAt);
+    return Arrays.copyOfRange(key, RunKeys.SLOT_BYTES, key.length);
+  }
+
+  private static byte[] encodeCursor(int slot, byte[] position) {
     return ListingIndex.insertStatus(
-        DueIndex.encodeSeekKey(slot, entry.workflow(), seekTime), status);
+        KeyReader.joinKey(Slots.encodeKeyPrefix(slot), position), CURSOR_STATUS);
+  }
+
+  /** The intersection of the key ranges of one slot and status. */
+  private final class StatusGroup {
+    private final List<KeyRange> ranges = new ArrayList<>();
+
+    /** No match below it remains. */
+    byte[] position;
+
+    /** Every range has {@link #position}. */
+    boolean isMatch;
+
+    StatusGroup(List<byte[]> prefixes, RunStatus status, byte[] position) {
+      this.position = position;
+      byte[] statusByte = {(byte) status.getNumber()};
+      for (byte[] prefix : prefixes) {
+        ranges.add(new KeyRange(keys, KeyReader.joinKey(prefix, statusByte)));
+      }
+    }
+
+    /** Seeks each range once, and returns false if one has ended. */
+    boolean seekRanges() {
+      isMatch = true;
+      for (int index = 0; index < ranges.size(); index++) {
+        byte[] found = ranges.get(index).findSuffix(position);
+        if (found == null) {
+          return false;
+        }
+        isMatch &= index == 0 || Arrays.equals(found, position);
+        position = found;
+      }
+      return true;
+    }
   }
 }

@@ -64,6 +64,9 @@ final class RunQueries {
             .setDeadLetterCount(record.getDeadLetterCount())
             .setParentRunId(record.getParentRunId())
             .setHistoryPurged(record.getHistoryPurged());
+    if (record.getLabelsCount() > 0) {
+      description.addAllLabels(record.getLabelsList());
+    }
     if (record.hasCodec()) {
       description.setCodec(record.getCodec());
     }

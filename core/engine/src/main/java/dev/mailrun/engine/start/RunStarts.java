@@ -9,6 +9,7 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandTarget;
 import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.label.LabelChecks;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -27,6 +28,7 @@ public final class RunStarts {
   public static void validateStart(StartRun start) {
     checkName("workflow", start.getWorkflow());
     checkPayload("input", start.getInput());
+    LabelChecks.checkStartLabels(start.getLabelsList());
     checkText("parentRunId", start.getParentRunId(), Limits.MAX_NAME_BYTES);
   }
 

@@ -11,6 +11,7 @@ import static dev.mailrun.engine.command.Checks.checkSize;
 import static dev.mailrun.engine.command.Checks.checkText;
 import static dev.mailrun.engine.command.Checks.createInvalid;
 
+import dev.mailrun.engine.label.LabelChecks;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.HistoryEntry;
@@ -46,6 +47,7 @@ final class CommitValidator {
     checkPayload("input", commit.getContinueAsNew());
     checkPayload("statusValue", commit.getStatusValue());
     checkFailure(commit.getFail());
+    LabelChecks.checkChanges(commit);
     UnreadEventPolicy policy = commit.getUnreadEventPolicy();
     checkText("followUpWorkflow", policy.getFollowUpWorkflow(), Limits.MAX_NAME_BYTES);
     checkCount("discardedNames", policy.getDiscardedNamesCount(), Limits.MAX_NAME_COUNT);
@@ -121,6 +123,7 @@ final class CommitValidator {
     checkName("The child's runId", child.getRunId());
     checkName("The child's workflow", child.getWorkflow());
     checkPayload("The child's input", child.getInput());
+    LabelChecks.checkStartLabels(child.getLabelsList());
     check(child.getRenewedStamp() == 0, "The child's renewedStamp must be 0");
   }
 }

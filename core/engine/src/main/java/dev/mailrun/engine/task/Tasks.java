@@ -14,6 +14,7 @@ import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.keyscheme.KeySchemes;
+import dev.mailrun.engine.label.Labels;
 import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.lifecycle.Lifecycle;
 import dev.mailrun.engine.outbox.Outbox;
@@ -128,6 +129,15 @@ public final class Tasks {
     if (!isCurrent(run, commit.getInstanceId(), commit.getGeneration(), commit.getPosition())) {
       return RepeatedCommits.answerOutdatedCommit(run, commit);
     }
+    Failure labelFailure =
+        commit.hasLabelChanges() ? Labels.applyChanges(run, commit.getLabelChanges()) : null;
+    return applyCommit(
+        run, labelFailure == null ? commit : Labels.truncateCommit(commit), labelFailure, context);
+  }
+
+  /** Parks the run after {@code commit} if there is a {@code failure}. */
+  private static CommandResult applyCommit(
+      Run run, CommitTask commit, @Nullable Failure failure, LogContext context) {
     boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
     // A commit without progress neither proves the handler healthy nor acts on the last outcome.
     if (endsGeneration || commit.getEntriesCount() > 0) {
@@ -165,8 +175,12 @@ public final class Tasks {
     }
     HistoryEntry resolved =
         lastEntryResolved ? run.history.getEntry(run.history.getLength() - 1, true) : null;
+    if (failure != null) {
+      Parking.recordFailure(run, failure, true, context);
+    }
     boolean parked =
-        (!defersParking && parkIfOverQuota(run, context))
+        failure != null
+            || (!defersParking && parkIfOverQuota(run, context))
             || (resolved != null && Cancellations.parkIfIgnored(run, resolved.getWait(), context));
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)

@@ -40,11 +40,12 @@ final class DeadLetterRoutes {
         exchange,
         new ListingPage.Listing<>(
             "deadLetters",
-            (cursor, limit) ->
-                Query.newBuilder()
-                    .setListDeadLetters(
-                        ListDeadLetters.newBuilder().setCursor(cursor).setLimit(limit))
-                    .build(),
+            (queries, cursor, limit) ->
+                queries.executeQuery(
+                    Query.newBuilder()
+                        .setListDeadLetters(
+                            ListDeadLetters.newBuilder().setCursor(cursor).setLimit(limit))
+                        .build()),
             QueryResult::getDeadLettersList,
             DeadLetterRoutes::writeDeadLetter));
   }

@@ -61,8 +61,18 @@ public final class Exchange {
     return parseNumber(getPathParameter(placeholder), placeholder);
   }
 
+  /** Returns a query parameter that may appear once. */
   public @Nullable String getQueryParameter(String name) {
-    return target.parameters().get(name);
+    List<String> values = getQueryValues(name);
+    if (values.size() > 1) {
+      throw Problem.invalidArgument("The query parameter " + name + " appears twice");
+    }
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  /** Returns each value of a query parameter that may be repeated. */
+  List<String> getQueryValues(String name) {
+    return target.parameters().getOrDefault(name, List.of());
   }
 
   /** Returns a query parameter that must be a non-negative integer. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,29 @@ public final class JsonBody {
       throw Problem.invalidArgument("The field \"" + field + "\" must be a string");
     }
     return value.text();
+  }
+
+  /** Returns the fields of an object whose values are strings. It is empty if absent. */
+  Map<String, String> getStringMap(String field) {
+    Value value = values.get(field);
+    Map<String, String> strings = new LinkedHashMap<>();
+    if (value == null || value.type() == JsonToken.VALUE_NULL) {
+      return strings;
+    }
+    try (JsonParser parser = Json.createParser(value.source())) {
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        while (parser.nextToken() == JsonToken.FIELD_NAME
+            && parser.nextToken() == JsonToken.VALUE_STRING) {
+          strings.put(parser.currentName(), parser.getText());
+        }
+      }
+      if (parser.currentToken() != JsonToken.END_OBJECT) {
+        throw Problem.invalidArgument("The field \"" + field + "\" must be an object of strings");
+      }
+      return strings;
+    } catch (IOException e) {
+      throw Json.describeSyntaxError(e);
+    }
   }
 
   public int getInt(String field, int defaultValue) {

@@ -1,14 +1,12 @@
 package dev.mailrun.server.http;
 
-import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ListCursor;
-import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,23 +14,23 @@ import org.jspecify.annotations.Nullable;
  * Fills one page of a cluster-wide list from consecutive partitions. The work for a page is
  * bounded, so a page may be short or empty although a later one follows.
  */
-final class ListingPage<T extends MessageLite> {
+final class ListingPage<T> {
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_QUERY_COUNT = 128;
-  private static final int ITEM_OVERHEAD_BYTES = 256;
 
-  /**
-   * One kind of list.
-   *
-   * @param queryFactory creates the query for a cursor and a limit
-   */
+  /** Reads a part of a list, of at most {@code limit} items. */
+  interface PartReader {
+    CompletableFuture<QueryResult> readPart(ListingQueries queries, ListCursor cursor, int limit);
+  }
+
+  /** One kind of list. */
   record Listing<T>(
       String field,
-      BiFunction<ListCursor, Integer, Query> queryFactory,
+      PartReader partReader,
       Function<QueryResult, List<T>> itemReader,
       Json.ElementWriter<T> itemWriter) {}
 
-  private final RunService runs;
+  private final ListingQueries queries;
   private final Exchange exchange;
   private final Listing<T> listing;
   private final int pageSize;
@@ -40,22 +38,23 @@ final class ListingPage<T extends MessageLite> {
   private int queryCount;
 
   private ListingPage(RunService runs, Exchange exchange, Listing<T> listing) {
-    this.runs = runs;
+    this.queries = new ListingQueries(runs, exchange);
     this.exchange = exchange;
     this.listing = listing;
     this.pageSize = Paging.getPageSize(exchange, DEFAULT_PAGE_SIZE);
   }
 
-  static <T extends MessageLite> void answerRequest(
-      RunService runs, Exchange exchange, Listing<T> listing) {
+  static <T> void answerRequest(RunService runs, Exchange exchange, Listing<T> listing) {
     new ListingPage<>(runs, exchange, listing).readFrom(Paging.getCursor(exchange));
   }
 
   private void readFrom(ListCursor cursor) {
     queryCount++;
-    runs.query(
-        listing.queryFactory().apply(cursor, pageSize - items.size()),
-        exchange.guard(result -> addResult(cursor, result)));
+    var _ =
+        listing
+            .partReader()
+            .readPart(queries, cursor, pageSize - items.size())
+            .thenAccept(exchange.guard(result -> addResult(cursor, result)));
   }
 
   private void addResult(ListCursor cursor, QueryResult result) {
@@ -63,15 +62,7 @@ final class ListingPage<T extends MessageLite> {
       endPageEarly(cursor, result.getCode(), result.getMessage());
       return;
     }
-    List<T> newItems = listing.itemReader().apply(result);
-    int byteCount =
-        newItems.stream().mapToInt(item -> ITEM_OVERHEAD_BYTES + item.getSerializedSize()).sum();
-    if (!exchange.tryReserveBytes(byteCount)) {
-      endPageEarly(
-          cursor, ResultCode.RESULT_CODE_OVERLOADED, "The node has no buffer space for the list");
-      return;
-    }
-    items.addAll(newItems);
+    items.addAll(listing.itemReader().apply(result));
     if (!result.hasNextCursor()) {
       sendPage(null);
     } else if (items.size() >= pageSize || queryCount == MAX_QUERY_COUNT) {

@@ -9,7 +9,7 @@ import java.util.Map;
  * The decoded path segments and query parameters of a request. The path is split before it is
  * decoded and is never normalized, so a segment can hold any text, including "/" and "..".
  */
-record RequestTarget(List<String> segments, Map<String, String> parameters) {
+record RequestTarget(List<String> segments, Map<String, List<String>> parameters) {
 
   static RequestTarget parse(String target) {
     int queryStart = target.indexOf('?');
@@ -44,14 +44,14 @@ record RequestTarget(List<String> segments, Map<String, String> parameters) {
     return segments;
   }
 
-  private static Map<String, String> parseQuery(String query) {
-    var parameters = new HashMap<String, String>();
+  private static Map<String, List<String>> parseQuery(String query) {
+    var parameters = new HashMap<String, List<String>>();
     for (String pair : query.replace('+', ' ').split("&", -1)) {
       int separator = pair.indexOf('=');
       String name = Utf8.decodePercent(separator < 0 ? pair : pair.substring(0, separator));
       String value = separator < 0 ? "" : Utf8.decodePercent(pair.substring(separator + 1));
-      if (!name.isEmpty() && parameters.put(name, value) != null) {
-        throw Problem.invalidArgument("The query parameter " + name + " appears twice");
+      if (!name.isEmpty()) {
+        parameters.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
       }
     }
     return parameters;

@@ -21,8 +21,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** The routes that start, cancel, terminate and resume a run. */
 final class RunCommandRoutes {
-  /** Room for the workflow name and the field names around the input. */
-  private static final int START_ENVELOPE_BYTES = 8 << 10;
+  /** Room for the workflow name, the labels and the field names, also with escapes. */
+  private static final int START_ENVELOPE_BYTES = 128 << 10;
 
   private final RunService runs;
 
@@ -40,11 +40,12 @@ final class RunCommandRoutes {
   }
 
   private void startRun(Exchange exchange) {
-    JsonBody body = exchange.parseJsonBody("workflow", "input");
+    JsonBody body = exchange.parseJsonBody("workflow", "input", "labels");
     StartRun.Builder start =
         StartRun.newBuilder()
             .setWorkflow(Utf8.checkName(body.requireString("workflow"), "workflow"))
             .setRequestToken(ThreadLocalRandom.current().nextLong() | 1);
+    start.addAllLabels(LabelParser.parseLabels(body.getStringMap("labels")));
     String input = body.getSource("input");
     if (input != null) {
       start.setInput(Payload.newBuilder().setData(ByteString.copyFromUtf8(input)));

@@ -5,6 +5,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.RunDescription;
@@ -26,6 +27,7 @@ final class RunJson {
         .setStatus(run.getStatus())
         .setStartedAt(run.getStartedAt())
         .setClosedAt(run.getClosedAt())
+        .addAllLabels(run.getLabelsList())
         .build();
   }
 
@@ -35,6 +37,11 @@ final class RunJson {
     writeStatus(json, "status", run.getStatus());
     json.writeNumberField("startedAt", run.getStartedAt());
     writeTime(json, "closedAt", run.getClosedAt() != 0, run.getClosedAt());
+    json.writeObjectFieldStart("labels");
+    for (String label : run.getLabelsList()) {
+      json.writeStringField(LabelTexts.getName(label), LabelTexts.getValue(label));
+    }
+    json.writeEndObject();
   }
 
   static void writeDescription(JsonGenerator json, RunDescription run) throws IOException {

@@ -2,13 +2,17 @@ package dev.mailrun.server.http;
 
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ListRuns;
-import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RunSearch;
 import dev.mailrun.protocol.RunStatus;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
-/** The route that lists runs by status, workflow and start time. */
+/** The routes that list and count the runs that match a filter. */
 final class RunListRoutes {
   private static final List<String> STATUS_NAMES =
       List.of("running", "parked", "cancelling", "completed", "failed", "cancelled");
@@ -21,9 +25,15 @@ final class RunListRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.of(HttpMethod.GET, "/v1/runs", Permission.READ, this::listRuns)
-            .withPaging()
-            .withQueryParameters("status", "workflow", "startedAfter", "startedBefore", "overdue"));
+        createFilterRoute("/v1/runs", this::listRuns).withPaging(),
+        createFilterRoute("/v1/run-count", this::countRuns));
+  }
+
+  private static Route createFilterRoute(String path, Consumer<Exchange> handler) {
+    return Route.of(HttpMethod.GET, path, Permission.READ, handler)
+        .withQueryParameters("status", "workflow", "label", "overdue")
+        .withQueryParameters("waitingFor", "failureType", "retryingStep")
+        .withQueryParameters("startedAfter", "startedBefore", "closedAfter", "closedBefore");
   }
 
   private void listRuns(Exchange exchange) {
@@ -33,10 +43,26 @@ final class RunListRoutes {
         exchange,
         new ListingPage.Listing<>(
             "runs",
-            (cursor, limit) ->
-                Query.newBuilder().setListRuns(filter.setCursor(cursor).setLimit(limit)).build(),
-            result -> result.getRunsList().stream().map(RunJson::selectSummary).toList(),
+            (queries, cursor, limit) ->
+                new RunSearch(
+                        filter.setCursor(cursor).setLimit(limit).build(), queries::executeQuery)
+                    .readPage(),
+            QueryResult::getRunsList,
             RunJson::writeSummary));
+  }
+
+  private void countRuns(Exchange exchange) {
+    ListRuns filter = parseFilter(exchange).build();
+    var _ =
+        new RunSearch(filter, new ListingQueries(runs, exchange)::executeQuery)
+            .countRuns()
+            .thenAccept(
+                ResultCallbacks.onQuerySuccess(
+                    exchange, result -> exchange.respond(describeCount(result.getRunCount()))));
+  }
+
+  private static Response describeCount(long count) {
+    return Response.json(HttpResponseStatus.OK, json -> json.writeNumberField("count", count));
   }
 
   private static ListRuns.Builder parseFilter(Exchange exchange) {
@@ -48,18 +74,29 @@ final class RunListRoutes {
       }
       filter.setStatus(RunStatus.valueOf(RunJson.STATUS_PREFIX + status.toUpperCase(Locale.ROOT)));
     }
-    String workflow = exchange.getQueryParameter("workflow");
-    if (workflow != null) {
-      filter.setWorkflow(Utf8.checkName(workflow, "workflow"));
-    }
-    long startedAfter = exchange.getQueryNumber("startedAfter", -1);
-    if (startedAfter >= 0) {
-      filter.setStartedAfter(startedAfter);
-    }
-    long startedBefore = exchange.getQueryNumber("startedBefore", -1);
-    if (startedBefore >= 0) {
-      filter.setStartedBefore(startedBefore);
-    }
+    filter.addAllLabels(LabelParser.parseLabels(exchange.getQueryValues("label")));
+    parseName(exchange, "workflow", filter::setWorkflow);
+    parseName(exchange, "waitingFor", filter::setWaitingFor);
+    parseName(exchange, "failureType", filter::setFailureType);
+    parseName(exchange, "retryingStep", filter::setRetryingStep);
+    parseTime(exchange, "startedAfter", filter::setStartedAfter);
+    parseTime(exchange, "startedBefore", filter::setStartedBefore);
+    parseTime(exchange, "closedAfter", filter::setClosedAfter);
+    parseTime(exchange, "closedBefore", filter::setClosedBefore);
     return filter;
+  }
+
+  private static void parseName(Exchange exchange, String parameter, Consumer<String> setter) {
+    String name = exchange.getQueryParameter(parameter);
+    if (name != null) {
+      setter.accept(Utf8.checkName(name, parameter));
+    }
+  }
+
+  private static void parseTime(Exchange exchange, String parameter, LongConsumer setter) {
+    long time = exchange.getQueryNumber(parameter, -1);
+    if (time >= 0) {
+      setter.accept(time);
+    }
   }
 }

@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class QueryExecution {
   private static final QueryResult NOT_LEADER = Results.toQueryResult(NodeResults.NOT_LEADER);
   private static final QueryResult OVERLOADED = Results.toQueryResult(NodeResults.OVERLOADED);
+  private static final QueryResult UPGRADE_IN_PROGRESS =
+      QueryResult.newBuilder()
+          .setCode(ResultCode.RESULT_CODE_UNAVAILABLE)
+          .setMessage("The query needs a newer state machine version; upgrade every node first")
+          .build();
 
   /** A caller that reads nothing holds the admission of its queries for this long. */
   private static final long WRITABLE_TIMEOUT_MILLIS = 10_000;
@@ -79,11 +84,17 @@ public final class QueryExecution {
       callback.accept(readForkPosition());
     } else if (refusal != null) {
       callback.accept(Results.toQueryResult(refusal));
+    } else if (!QueryHandlers.isSupported(query, getStateMachineVersion())) {
+      callback.accept(UPGRADE_IN_PROGRESS);
     } else if (Queries.isListing(query)) {
       leadership.getReader().afterCheckpoint(() -> continueWith(this::readListing));
     } else {
       readRun();
     }
+  }
+
+  private int getStateMachineVersion() {
+    return leadership.getContext().policy().get().getStateMachineVersion();
   }
 
   private QueryResult readForkPosition() {
@@ -121,7 +132,7 @@ public final class QueryExecution {
     leadership
         .getContext()
         .scanStore(
-            ReadBudget.Purpose.QUERY,
+            ReadBudget.Purpose.LISTING,
             MAX_LISTING_BYTES,
             store -> QueryHandlers.listPage(store, slots, listing, logContext),
             // A former leader's slots may have been cleared during the scan.

@@ -26,7 +26,9 @@ public final class ReadBudget {
     OUTCOME(2),
     QUERY(4),
     DELIVERY(2),
-    INDEX_SCAN(1);
+    INDEX_SCAN(1),
+    /** Admits one page at a time, so that the scans for timeouts wait behind at most one. */
+    LISTING(0);
 
     private final int sixteenths;
 

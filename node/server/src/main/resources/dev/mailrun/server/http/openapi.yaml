@@ -18,26 +18,17 @@ paths:
       summary: List runs, in no particular order
       x-right: read
       parameters:
-        - name: status
-          in: query
-          description: Only runs with this status.
-          schema: {$ref: "#/components/schemas/RunStatus"}
-        - name: workflow
-          in: query
-          description: Only runs of this workflow.
-          schema: {type: string}
-        - name: overdue
-          in: query
-          description: Only runs whose wait for an event or a child is open after its deadline.
-          schema: {type: boolean}
-        - name: startedAfter
-          in: query
-          description: A time.
-          schema: {type: integer, minimum: 0}
-        - name: startedBefore
-          in: query
-          description: A time.
-          schema: {type: integer, minimum: 0}
+        - $ref: "#/components/parameters/statusFilter"
+        - $ref: "#/components/parameters/workflowFilter"
+        - $ref: "#/components/parameters/labelFilter"
+        - $ref: "#/components/parameters/waitingForFilter"
+        - $ref: "#/components/parameters/overdueFilter"
+        - $ref: "#/components/parameters/failureTypeFilter"
+        - $ref: "#/components/parameters/retryingStepFilter"
+        - $ref: "#/components/parameters/startedAfterFilter"
+        - $ref: "#/components/parameters/startedBeforeFilter"
+        - $ref: "#/components/parameters/closedAfterFilter"
+        - $ref: "#/components/parameters/closedBeforeFilter"
         - $ref: "#/components/parameters/pageSize"
         - $ref: "#/components/parameters/pageToken"
       responses:
@@ -46,6 +37,30 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/RunPage"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-count:
+    get:
+      operationId: countRuns
+      summary: Count the runs that a list would have
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/statusFilter"
+        - $ref: "#/components/parameters/workflowFilter"
+        - $ref: "#/components/parameters/labelFilter"
+        - $ref: "#/components/parameters/waitingForFilter"
+        - $ref: "#/components/parameters/overdueFilter"
+        - $ref: "#/components/parameters/failureTypeFilter"
+        - $ref: "#/components/parameters/retryingStepFilter"
+        - $ref: "#/components/parameters/startedAfterFilter"
+        - $ref: "#/components/parameters/startedBeforeFilter"
+        - $ref: "#/components/parameters/closedAfterFilter"
+        - $ref: "#/components/parameters/closedBeforeFilter"
+      responses:
+        "200":
+          description: The number of matching runs.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RunCount"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/runs/{runId}:
     put:
@@ -811,6 +826,61 @@ components:
     bearer: {type: http, scheme: bearer}
     urlToken: {type: apiKey, in: query, name: token, description: Only for send-only tokens.}
   parameters:
+    statusFilter:
+      name: status
+      in: query
+      description: Only runs with this status.
+      schema: {$ref: "#/components/schemas/RunStatus"}
+    workflowFilter:
+      name: workflow
+      in: query
+      description: Only runs of this workflow.
+      schema: {type: string}
+    labelFilter:
+      name: label
+      in: query
+      description: Only runs with all of these labels, each as name:value. It may be repeated.
+      schema: {type: array, maxItems: 16, items: {type: string}}
+    waitingForFilter:
+      name: waitingFor
+      in: query
+      description: Only runs whose open wait has this event name.
+      schema: {type: string}
+    overdueFilter:
+      name: overdue
+      in: query
+      description: Only runs whose wait for an event or a child is open after its deadline.
+      schema: {type: boolean}
+    failureTypeFilter:
+      name: failureType
+      in: query
+      description: Only runs that show a failure of this type.
+      schema: {type: string}
+    retryingStepFilter:
+      name: retryingStep
+      in: query
+      description: Only runs in which this step has failed and has another attempt.
+      schema: {type: string}
+    startedAfterFilter:
+      name: startedAfter
+      in: query
+      description: Only runs that started after this time.
+      schema: {type: integer, minimum: 0}
+    startedBeforeFilter:
+      name: startedBefore
+      in: query
+      description: Only runs that started before this time.
+      schema: {type: integer, minimum: 0}
+    closedAfterFilter:
+      name: closedAfter
+      in: query
+      description: Only runs that closed after this time.
+      schema: {type: integer, minimum: 0}
+    closedBeforeFilter:
+      name: closedBefore
+      in: query
+      description: Only runs that closed before this time.
+      schema: {type: integer, minimum: 0}
     backupId:
       name: backupId
       in: path
@@ -897,6 +967,7 @@ components:
       properties:
         workflow: {type: string}
         input: {description: "Any JSON value, stored as written."}
+        labels: {$ref: "#/components/schemas/Labels"}
     Reason:
       type: object
       properties:
@@ -1015,6 +1086,17 @@ components:
         openedAt: {type: integer}
         closeOnTimeout: {type: boolean}
         retriedStep: {type: string, description: The step whose backoff this sleep is}
+    Labels:
+      type: object
+      description: Values by name. A name has no colon.
+      maxProperties: 16
+      patternProperties: {"^[^:]+$": {type: string}}
+      additionalProperties: false
+    RunCount:
+      type: object
+      required: [count]
+      properties:
+        count: {type: integer}
     RunSummary:
       type: object
       required: [runId, workflow, status, startedAt, closedAt]
@@ -1024,6 +1106,7 @@ components:
         status: {$ref: "#/components/schemas/RunStatus"}
         startedAt: {type: integer}
         closedAt: {type: [integer, "null"]}
+        labels: {$ref: "#/components/schemas/Labels"}
     Run:
       type: object
       required:
@@ -1035,6 +1118,7 @@ components:
         status: {$ref: "#/components/schemas/RunStatus"}
         startedAt: {type: integer}
         closedAt: {type: [integer, "null"]}
+        labels: {$ref: "#/components/schemas/Labels"}
         input: {}
         inputBase64: {type: string}
         inputContentType: {type: string}
@@ -1180,6 +1264,7 @@ components:
         status: {$ref: "#/components/schemas/RunStatus"}
         startedAt: {type: integer}
         closedAt: {type: [integer, "null"]}
+        labels: {$ref: "#/components/schemas/Labels"}
         generation: {type: integer}
         historyPurged: {type: boolean}
         exportVersion: {type: integer}

@@ -41,15 +41,17 @@ class PartitionReaderTest {
     var query =
         Query.newBuilder().setRunId("run").setGetEvent(GetEvent.newBuilder().setSequence(1));
 
-    assertThat(readWithBusyLoop(query.build()))
+    assertThat(readWithBusyLoop(query.build(), 8L << 20, LeaderHarness.READ_BUDGET_BYTES / 4L))
         .allMatch(result -> result.getEvents(0).getPayload().getData().equals(PAYLOAD));
   }
 
   @Test
-  void limitsTheListingsThatAreLoadedAheadOfTheLoop() {
+  void scansOnlyOneListingAtATime() {
     var query = Query.newBuilder().setListRuns(ListRuns.getDefaultInstance());
+    long pageBytes = Limits.PAGE_BYTES + Limits.MAX_PAYLOAD_BYTES;
 
-    assertThat(readWithBusyLoop(query.build())).allMatch(result -> result.getRunsCount() == 1);
+    assertThat(readWithBusyLoop(query.build(), pageBytes, pageBytes))
+        .allMatch(result -> result.getRunsCount() == 1);
   }
 
   @Test
@@ -83,7 +85,7 @@ class PartitionReaderTest {
   }
 
   /** Lets the scan thread do all that it can while the loop stands still, and then the loop. */
-  private List<QueryResult> readWithBusyLoop(Query query) {
+  private List<QueryResult> readWithBusyLoop(Query query, long minBytes, long maxBytes) {
     Queue<Runnable> scans = new ArrayDeque<>();
     harness.scanExecutor = scans::add;
     List<AtomicReference<QueryResult>> results =
@@ -92,7 +94,7 @@ class PartitionReaderTest {
 
     scans.forEach(Runnable::run);
     ReadBudget budget = harness.partitions.getContext().readBudget();
-    assertThat(budget.getReservedBytes()).isBetween(8L << 20, LeaderHarness.READ_BUDGET_BYTES / 4L);
+    assertThat(budget.getReservedBytes()).isBetween(minBytes, maxBytes);
 
     harness.scanExecutor = harness.loop;
     harness.advanceMillis(50);

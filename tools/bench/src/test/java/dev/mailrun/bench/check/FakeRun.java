@@ -7,6 +7,7 @@ import dev.mailrun.sdk.RunState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The state of one run, which started at the epoch. */
@@ -69,7 +70,8 @@ final class FakeRun implements RunSource {
             history.size(),
             eventCount,
             0,
-            deadLetterCount);
+            deadLetterCount,
+            Map.of());
     return exists ? Optional.of(run) : Optional.empty();
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * several only if one would exceed the limits of a commit.
  */
 final class CommitBuffer {
-  /** Leaves room for a status value, a result and the fixed fields. */
+  /** Leaves room for a status value, a result, labels and the fixed fields. */
   private static final int MAX_ENTRY_BYTES_PER_COMMIT =
       Limits.MAX_COMMIT_BYTES - 2 * Limits.MAX_PAYLOAD_BYTES - (256 << 10);
 
@@ -51,6 +51,7 @@ final class CommitBuffer {
   private boolean hasUnrecordedStep;
   private @Nullable Payload statusValue;
   private @Nullable UnreadEventPolicy policy;
+  private @Nullable LabelBuffer labels;
 
   CommitBuffer(Task task, UnreadEventPolicy policy, CodecRecord codec) {
     this.unrecordedCodec = task.getCodec().getVersion() < codec.getVersion() ? codec : null;
@@ -113,6 +114,14 @@ final class CommitBuffer {
     this.statusValue = statusValue;
   }
 
+  /** Sets a label to its encoded form {@code label}, or removes it if that is null. */
+  void changeLabel(String name, @Nullable String label) {
+    if (labels == null) {
+      labels = new LabelBuffer(entries.size());
+    }
+    labels.changeLabel(name, label);
+  }
+
   /** Records of scopes can wait for the next commit, because a replay would recompute them. */
   boolean needsCommitBeforeStep() {
     for (HistoryEntry entry : entries) {
@@ -120,7 +129,7 @@ final class CommitBuffer {
         return true;
       }
     }
-    return statusValue != null;
+    return statusValue != null || labels != null;
   }
 
   /** Empties the buffer into commits, and applies {@code end} to the last one. */
@@ -148,14 +157,24 @@ final class CommitBuffer {
         commitBytes = 0;
       }
       commitBytes += entry.getSerializedSize();
+      addLabelChanges(commit, index);
       commit.addEntries(entry);
     }
+    addLabelChanges(commit, entries.size());
     entries.clear();
     splitIndexes.clear();
     undecodableBytes = 0;
     end.accept(commit);
     commands.add(toCommand(commit));
     return commands;
+  }
+
+  /** Adds the label changes if they precede the entry at {@code index}, which a replay passes. */
+  private void addLabelChanges(CommitTask.Builder commit, int index) {
+    if (labels != null && labels.getEntryIndex() == index) {
+      commit.setLabelChanges(labels.toProto(index - commit.getEntriesCount()));
+      labels = null;
+    }
   }
 
   /** Reports a failure. Step results are committed first, so that a retry does not repeat them. */
@@ -165,6 +184,10 @@ final class CommitBuffer {
     while (!entries.isEmpty() && EventDecoder.isHandlerError(entries.getLast())) {
       entries.removeLast();
       failure.setDecodingFailed(true);
+    }
+    if (labels != null && labels.getEntryIndex() >= entries.size()) {
+      // The next task executes that code again, and may take another branch.
+      labels = null;
     }
     int position = firstPosition;
     if (entries.stream().anyMatch(HistoryEntry::hasStep)) {

@@ -213,6 +213,24 @@ final class HistoryCursor implements ScopedState {
     buffer.setStatusValue(statusValue);
   }
 
+  /** A replay skips the change, so the handler must not be able to catch its failure. */
+  void changeLabel(String name, @Nullable String label) {
+    requireLabelSupport();
+    try {
+      buffer.changeLabel(name, label);
+    } catch (IllegalStateException e) {
+      throw crash(e);
+    }
+  }
+
+  void requireLabelSupport() {
+    if (getTask().getStateMachineVersion() <= Limits.MIN_SUPPORTED_VERSION) {
+      throw crash(
+          new IllegalStateException(
+              "labels need state machine version 4; upgrade every node first"));
+    }
+  }
+
   /** Commits an entry that the node resolves, and returns it as recorded without passing it. */
   HistoryEntry resolve(HistoryEntry request) {
     buffer.add(request);

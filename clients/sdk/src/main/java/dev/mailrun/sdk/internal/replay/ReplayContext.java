@@ -277,6 +277,23 @@ final class ReplayContext implements WorkflowContext {
   }
 
   @Override
+  public void setLabel(String name, String value) {
+    changeLabel(name, Names.encodeLabel(name, value));
+  }
+
+  @Override
+  public void removeLabel(String name) {
+    changeLabel(Names.requireLabelName(name), null);
+  }
+
+  private void changeLabel(String name, @Nullable String label) {
+    gate.checkActive();
+    if (!cursor.isReplaying()) {
+      cursor.changeLabel(name, label);
+    }
+  }
+
+  @Override
   public Logger logger() {
     if (logger == null) {
       logger = new ReplayLogger(run, () -> gate.isUnwinding() || cursor.isReplaying());

@@ -13,6 +13,7 @@ import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SendEventEntry;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.ChildFailedException;
 import dev.mailrun.sdk.workflow.ChildRequest;
@@ -67,6 +68,9 @@ final class RunMessenger implements ScopedState {
         HistoryEntry batch = createBatch(starts.subList(requestIndex, starts.size()));
         for (int index = 0; index <= batch.getStartChild().getFollowingCount(); index++) {
           ChildRequest child = requests.get(requestIndex + index);
+          if (!child.labels().isEmpty()) {
+            cursor.requireLabelSupport();
+          }
           values.checkTransfer("the input of child \"" + child.runId() + "\"", child.input());
         }
         recorded = cursor.resolve(batch);
@@ -96,6 +100,7 @@ final class RunMessenger implements ScopedState {
     return StartChildEntry.newBuilder()
         .setRunId(request.runId())
         .setWorkflow(request.workflow())
+        .addAllLabels(Names.encodeLabels(request.labels()))
         .setInput(
             values.encode("the child input", input, input == null ? Void.class : Object.class))
         .build();

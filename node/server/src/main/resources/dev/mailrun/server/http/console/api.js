@@ -32,9 +32,10 @@ export function clearToken() {
  */
 export async function sendRequest(
   segments,
-  {method = 'GET', query = {}, headers = {}, body, timeoutMs = REQUEST_TIMEOUT_MS} = {},
+  {method = 'GET', query = {}, headers = {}, body, signal, timeoutMs = REQUEST_TIMEOUT_MS} = {},
 ) {
   const parameters = Object.entries(query)
+    .flatMap(([name, values]) => [values].flat().map((value) => [name, value]))
     .filter(([, value]) => value != null && value !== '')
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
   const url =
@@ -47,7 +48,7 @@ export async function sendRequest(
     body,
     headers: {...headers, ...authorization},
     cache: 'no-store',
-    signal: AbortSignal.timeout(timeoutMs),
+    signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), signal].filter(Boolean)),
   });
   const response = await fetch(request).catch(() => {
     const doubt = method === 'GET' ? '' : ' The request may or may not have taken effect.';

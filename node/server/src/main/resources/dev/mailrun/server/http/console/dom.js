@@ -34,6 +34,15 @@ export function createRunLink(runId) {
   return createElement('a', {href: getRunHash(runId)}, createName(runId));
 }
 
+/** Returns a link for each label of `run`, to the search for it. */
+export function createLabelLinks(run) {
+  return Object.entries(run.labels ?? {})
+    .map(([name, value]) => `${name}:${value}`)
+    .map((label) =>
+      createElement('a.label', {href: `#/runs?${new URLSearchParams({label})}`}, createName(label)),
+    );
+}
+
 export function getRunHash(runId) {
   return `#/run?${new URLSearchParams({id: runId})}`;
 }

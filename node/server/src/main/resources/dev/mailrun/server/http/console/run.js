@@ -8,6 +8,7 @@ import {
   createCard,
   createElement,
   createHeading,
+  createLabelLinks,
   createName,
   createRunLink,
   isDialogOpen,
@@ -65,8 +66,10 @@ function createDetails(run) {
   const holds = [run.timeoutsHeld && 'this run', run.clusterTimeoutsHeld && 'the cluster'].filter(
     Boolean,
   );
+  const labels = createLabelLinks(run);
   const details = [
     ['Workflow', createName(run.workflow)],
+    ['Labels', labels.length > 0 && labels],
     ['Started', formatTime(run.startedAt)],
     ['Closed', formatTime(run.closedAt)],
     ['Waiting', run.openWait && describeWait(run.openWait)],

@@ -1,0 +1,159 @@
+package dev.mailrun.protocol;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Reads one page of runs, or counts runs, with concurrent queries of disjoint slot ranges. A rare
+ * label has to be looked up in every partition, and each query waits for a checkpoint, so queries
+ * in sequence would add up those waits.
+ */
+public final class RunSearch {
+  private static final int RANGE_COUNT = 16;
+  private static final int SLOTS_PER_RANGE = Slots.COUNT / RANGE_COUNT;
+
+  private final ListRuns filter;
+  private final Function<Query, CompletableFuture<QueryResult>> executor;
+
+  /**
+   * Prepares a search.
+   *
+   * @param filter with a positive limit, unless it is only counted
+   * @param executor starts a query, whose future may complete on any thread
+   */
+  public RunSearch(ListRuns filter, Function<Query, CompletableFuture<QueryResult>> executor) {
+    this.filter = filter;
+    this.executor = executor;
+  }
+
+  /** Returns a page from the filter's cursor on, which may be short although another follows. */
+  public CompletableFuture<QueryResult> readPage() {
+    if (filter.getLabelsCount() == 0) {
+      return executeQuery(filter);
+    }
+    return readRange(filter).thenCompose(this::extendPage);
+  }
+
+  /** Returns a result with the number of all matches, or the refusal of one of the queries. */
+  public CompletableFuture<QueryResult> countRuns() {
+    var total = new CompletableFuture<QueryResult>();
+    var counts = CompletableFuture.completedFuture(0L);
+    for (int slot = 0; slot < Slots.COUNT; slot += SLOTS_PER_RANGE) {
+      ListRuns range = selectRange(startAt(slot).setCountOnly(true).build());
+      counts =
+          counts.thenCombine(countRange(range, 0, new CompletableFuture<>(), total), Long::sum);
+    }
+    var unused =
+        counts.thenAccept(
+            count ->
+                total.complete(
+                    QueryResult.newBuilder().setCode(RESULT_CODE_OK).setRunCount(count).build()));
+    return total;
+  }
+
+  /** Completes {@code count}, or else {@code total} with a refusal, which ends all ranges. */
+  private CompletableFuture<Long> countRange(
+      ListRuns range,
+      long earlierCount,
+      CompletableFuture<Long> count,
+      CompletableFuture<QueryResult> total) {
+    var unused =
+        executeQuery(range)
+            .thenAccept(
+                page -> {
+                  long sum = earlierCount + page.getRunCount();
+                  if (page.getCode() != RESULT_CODE_OK) {
+                    total.complete(page);
+                  } else if (hasReachedEnd(page, range)) {
+                    count.complete(sum);
+                  } else if (!total.isDone()) {
+                    ListRuns rest = range.toBuilder().setCursor(page.getNextCursor()).build();
+                    var ignored = countRange(rest, sum, count, total);
+                  }
+                });
+    return count;
+  }
+
+  /** Runs are spread evenly, so the first range tells how many further ones fill the page. */
+  private CompletableFuture<QueryResult> extendPage(QueryResult first) {
+    int missingCount = filter.getLimit() - first.getRunsCount();
+    if (!endsAtSlotStart(first) || missingCount <= 0) {
+      return CompletableFuture.completedFuture(first);
+    }
+    int rangeCount = Math.ceilDiv(missingCount, Math.max(first.getRunsCount(), 1));
+    List<CompletableFuture<QueryResult>> parts = new ArrayList<>();
+    List<Integer> firstSlots = new ArrayList<>();
+    for (int slot = first.getNextCursor().getSlot();
+        slot < Slots.COUNT && (first.getRunsCount() == 0 || parts.size() < rangeCount);
+        slot += SLOTS_PER_RANGE) {
+      firstSlots.add(slot);
+      parts.add(readRange(startAt(slot).setLimit(missingCount).build()));
+    }
+    var page = CompletableFuture.completedFuture(first);
+    for (int index = 0; index < parts.size(); index++) {
+      ListCursor start = ListCursor.newBuilder().setSlot(firstSlots.get(index)).build();
+      page =
+          page.thenCombine(
+              parts.get(index),
+              (head, part) -> head.getNextCursor().equals(start) ? appendPart(head, part) : head);
+    }
+    return page;
+  }
+
+  /** Reads one range from the cursor of {@code request}, until a partition ends its page early. */
+  private CompletableFuture<QueryResult> readRange(ListRuns request) {
+    ListRuns range = selectRange(request);
+    return executeQuery(range).thenCompose(page -> continueRange(range, page));
+  }
+
+  private CompletableFuture<QueryResult> continueRange(ListRuns range, QueryResult page) {
+    int missingCount = range.getLimit() - page.getRunsCount();
+    if (!endsAtSlotStart(page)
+        || hasReachedEnd(page, range)
+        || missingCount <= 0
+        || page.getSerializedSize() >= Limits.PAGE_BYTES) {
+      return CompletableFuture.completedFuture(page);
+    }
+    return executeQuery(
+            range.toBuilder().setCursor(page.getNextCursor()).setLimit(missingCount).build())
+        .thenCompose(
+            part ->
+                part.getCode() == RESULT_CODE_OK
+                    ? continueRange(range, appendPart(page, part))
+                    : CompletableFuture.completedFuture(page));
+  }
+
+  /** Omits a {@code part} that is refused or exceeds the limit. The next page reads it again. */
+  private QueryResult appendPart(QueryResult head, QueryResult part) {
+    return part.getCode() == RESULT_CODE_OK
+            && head.getRunsCount() + part.getRunsCount() <= filter.getLimit()
+        ? head.toBuilder().clearNextCursor().mergeFrom(part).build()
+        : head;
+  }
+
+  private ListRuns.Builder startAt(int slot) {
+    return filter.toBuilder().setCursor(ListCursor.newBuilder().setSlot(slot));
+  }
+
+  private static ListRuns selectRange(ListRuns request) {
+    int endSlot = Math.min(request.getCursor().getSlot() + SLOTS_PER_RANGE, Slots.COUNT);
+    return request.toBuilder().setEndSlot(endSlot).build();
+  }
+
+  /** Returns true if a partition or a range has ended, and false if a page was full. */
+  private static boolean endsAtSlotStart(QueryResult page) {
+    return page.hasNextCursor() && page.getNextCursor().getAfterKey().isEmpty();
+  }
+
+  private static boolean hasReachedEnd(QueryResult page, ListRuns range) {
+    return !page.hasNextCursor() || page.getNextCursor().getSlot() >= range.getEndSlot();
+  }
+
+  private CompletableFuture<QueryResult> executeQuery(ListRuns request) {
+    return executor.apply(Queries.createRunListing(request));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.mailrun.engine.label;
+
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.LabelChanges;
+import dev.mailrun.protocol.LabelTexts;
+import dev.mailrun.protocol.Limits;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the labels of a run. They are in its record and not in its history. */
+public final class Labels {
+  private Labels() {}
+
+  public static void initializeLabels(Run run, List<String> labels) {
+    if (!labels.isEmpty()) {
+      storeLabels(run, LabelTexts.toMap(labels));
+    }
+  }
+
+  /** Applies all {@code changes}, or none and returns the cause if they exceed the limit. */
+  public static @Nullable Failure applyChanges(Run run, LabelChanges changes) {
+    var valuesByName = new TreeMap<>(LabelTexts.toMap(run.record.getLabelsList()));
+    changes.getRemovedNamesList().forEach(valuesByName::remove);
+    valuesByName.putAll(LabelTexts.toMap(changes.getLabelsList()));
+    if (valuesByName.size() > Limits.MAX_LABEL_COUNT) {
+      String message =
+          "The run would have "
+              + valuesByName.size()
+              + " labels, above the limit of "
+              + Limits.MAX_LABEL_COUNT
+              + ": "
+              + valuesByName.keySet();
+      return Failure.newBuilder().setType("TooManyLabels").setMessage(message).build();
+    }
+    storeLabels(run, valuesByName);
+    return null;
+  }
+
+  /**
+   * Returns the part of {@code commit} that precedes its label changes. It has all step results, so
+   * no step is repeated, and a later task makes the changes again.
+   */
+  public static CommitTask truncateCommit(CommitTask commit) {
+    return commit.toBuilder()
+        .clearLabelChanges()
+        .clearEnd()
+        .clearEntries()
+        .addAllEntries(commit.getEntriesList().subList(0, commit.getLabelChanges().getEntryIndex()))
+        .build();
+  }
+
+  private static void storeLabels(Run run, SortedMap<String, String> valuesByName) {
+    run.record.clearLabels();
+    valuesByName.forEach(
+        (name, value) -> run.record.addLabels(LabelTexts.formatLabel(name, value)));
+  }
+}

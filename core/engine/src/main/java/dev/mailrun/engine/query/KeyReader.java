@@ -1,0 +1,69 @@
+package dev.mailrun.engine.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.protocol.Slots;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the keys of an index against a budget, and omits each seek whose result it knows. */
+final class KeyReader {
+  private final KeyValueReader.Cursor cursor;
+  private final ScanBudget budget;
+
+  /** The index has no key above this one and below {@link #currentKey}. */
+  private byte @Nullable [] gapStart;
+
+  private byte @Nullable [] currentKey;
+
+  KeyReader(KeyValueReader.Cursor cursor, ScanBudget budget) {
+    this.cursor = cursor;
+    this.budget = budget;
+  }
+
+  /** Returns the least key at or above {@code prefix + minSuffix}, if it has that prefix. */
+  byte @Nullable [] seekInPrefix(byte[] prefix, byte[] minSuffix) {
+    return filterByPrefix(seekKey(joinKey(prefix, minSuffix)), prefix);
+  }
+
+  /** Returns the key after the last result, which was not null, if it has {@code prefix}. */
+  byte @Nullable [] readNextInPrefix(byte[] prefix) {
+    budget.chargeNext();
+    gapStart = requireNonNull(currentKey);
+    currentKey = cursor.next() ? cursor.getKey() : null;
+    return filterByPrefix(currentKey, prefix);
+  }
+
+  /** Returns the first slot from {@code firstSlot} on that has a key, or {@link Slots#COUNT}. */
+  int findUsedSlot(int firstSlot) {
+    byte[] key = seekKey(Slots.encodeKeyPrefix(firstSlot));
+    return key == null ? Slots.COUNT : RunKeys.decodeSlot(key);
+  }
+
+  private byte @Nullable [] seekKey(byte[] key) {
+    if (gapStart == null
+        || Arrays.compareUnsigned(key, gapStart) <= 0
+        || (currentKey != null && Arrays.compareUnsigned(key, currentKey) > 0)) {
+      budget.chargeSeek();
+      gapStart = key;
+      currentKey = cursor.seek(key) ? cursor.getKey() : null;
+    }
+    return currentKey;
+  }
+
+  private static byte @Nullable [] filterByPrefix(byte @Nullable [] key, byte[] prefix) {
+    return key != null
+            && key.length >= prefix.length
+            && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)
+        ? key
+        : null;
+  }
+
+  static byte[] joinKey(byte[] prefix, byte[] suffix) {
+    byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
+    System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
+    return key;
+  }
+}

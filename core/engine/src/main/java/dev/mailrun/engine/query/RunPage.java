@@ -1,0 +1,73 @@
+package dev.mailrun.engine.query;
+
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.time.PartitionClock;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RunDescription;
+
+/** Collects or counts the runs that an index yields and that match a filter. */
+final class RunPage {
+  private final KeyValueReader store;
+  private final ListRuns filter;
+  private final PartitionClock clock;
+  private final ScanBudget budget;
+  private final QueryResult.Builder result;
+  private final RunConditions conditions;
+  private final boolean countsKeys;
+  private long sizeBytes;
+
+  RunPage(
+      KeyValueReader store,
+      ListRuns filter,
+      PartitionClock clock,
+      ScanBudget budget,
+      QueryResult.Builder result) {
+    this.store = store;
+    this.filter = filter;
+    this.clock = clock;
+    this.budget = budget;
+    this.result = result;
+    conditions = new RunConditions(filter, budget);
+    countsKeys = filter.getCountOnly() && !conditions.needsRecord();
+  }
+
+  boolean isFull() {
+    return result.getRunsCount() == RunQueries.getPageSize(filter.getLimit())
+        || sizeBytes >= Limits.PAGE_BYTES
+        || budget.isExhausted();
+  }
+
+  /** Takes a run whose labels, status, workflow and start time are known to match. */
+  void addIndexedRun(String runId) {
+    if (countsKeys) {
+      countRun();
+    } else {
+      addIfMatching(runId);
+    }
+  }
+
+  /** Takes a run whose labels are known to match. */
+  void addIfMatching(String runId) {
+    Run run = ListingHandler.readRun(store, RunKeys.encodeRunKey(runId));
+    clock.adjustCopy(run.record);
+    RunDescription description = RunQueries.describeRun(run, false).build();
+    budget.chargeRead(description.getSerializedSize());
+    if (!conditions.matchesRun(run, description)) {
+      return;
+    }
+    if (filter.getCountOnly()) {
+      countRun();
+    } else {
+      result.addRuns(description);
+      sizeBytes += description.getSerializedSize();
+    }
+  }
+
+  private void countRun() {
+    result.setRunCount(result.getRunCount() + 1);
+  }
+}
