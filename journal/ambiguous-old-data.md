@@ -120,7 +120,8 @@ records a position: `deliveryWithOneSideAtVersion2LeavesNoDependency` shows both
 | The command refuses a map at version 3 if the node joined at an earlier version | Chosen. No release rewrites the map in the `admission` file at an upgrade |
 
 `--accept-data-loss` would also switch off the check of all later deliveries, so the statement is an option of its own,
-`--copied-after-upgrade`. Nothing in the copies can confirm it.
+`--copied-after-upgrade`. Nothing in the copies can confirm it. On real processes, directories of a three-node cluster that went from 0.2.0 to 0.3.0 needed it, and those of
+a new 0.3.0 cluster did not. The lost delivery itself was not staged there.
 
 **Wrong guess.** I expected the same window in a direct upgrade from version 2 to 4, and wrote a test for a gate on deliveries. The
 leader of this release already refuses every command below version 3, so a map at version 4 needs no statement.

@@ -9,6 +9,7 @@ import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.index.DueIndex;
+import dev.mailrun.engine.index.ListingIndex;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.engine.retention.SweepPage;
@@ -125,7 +126,9 @@ final class FormatSweepScenario {
     checkUnknownConflict(operator);
     scenario.checkUnreadEventPolicy(operator);
     QueryResult firstPage = scenario.listSourceRuns(QueryResult.getDefaultInstance());
+    scenario.checkIndexKeyIsRefused(firstPage);
     scenario.checkUpgradedTasks();
+    scenario.checkIndexKeyIsRefused(firstPage);
     new FormatSweepScenario(simulation, 3).checkLostTaskAcrossUpgrade();
     scenario.checkRemainingPages(firstPage);
     operator.executeCommands(
@@ -222,6 +225,18 @@ final class FormatSweepScenario {
     }
     if (runIds.size() != LISTED_RUN_IDS.size() || !runIds.containsAll(LISTED_RUN_IDS)) {
       throw new Violation("READ-2", "a listing across the upgrade has " + runIds);
+    }
+  }
+
+  /** Continues {@code page} with the cursor that both 0.1.0 and 0.2.0 return for it. */
+  private void checkIndexKeyIsRefused(QueryResult page) {
+    byte[] dueKey = ListingIndex.removeStatus(page.getNextCursor().getAfterKey().toByteArray());
+    byte[] indexKey = ListingIndex.insertStatus(dueKey, page.getRuns(0).getStatusValue());
+    QueryResult.Builder earlierPage = page.toBuilder();
+    earlierPage.getNextCursorBuilder().setAfterKey(ByteString.copyFrom(indexKey));
+    QueryResult result = listSourceRuns(earlierPage.build());
+    if (result.getCode() != ResultCode.RESULT_CODE_INVALID_ARGUMENT) {
+      throw new Violation("READ-2", "a cursor that may be from 0.1.0 was answered " + result);
     }
   }
 
