@@ -6,7 +6,7 @@ import dev.mailrun.protocol.ResultCode;
 public enum ErrorCode {
   RUN_NOT_FOUND,
   RUN_CLOSED,
-  /** A wait with {@code closeOnTimeout} has timed out on this event name. */
+  /** {@code closeOnTimeout} or {@code closeEventAt} has closed this event name. */
   EVENT_CLOSED,
   EVENT_NOT_FOUND,
   /** The dead letter is acknowledged, or was re-sent to another run. */

@@ -19,6 +19,7 @@ import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.time.PartitionClock;
+import dev.mailrun.engine.wait.EventDeadlines;
 import dev.mailrun.engine.wait.TimerEntry;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.CommandBatch;
@@ -66,7 +67,8 @@ final class PartitionState implements CommandTarget {
             stored.getPolicy(),
             migration.openDeliveries(stored),
             migration.openRules(stored),
-            migration.openUpgrader(stored));
+            migration.openUpgrader(stored),
+            stored.getHoldReleasedAt());
     cache.setUpgrader(context.upgrader());
     startedRunCount = stored.getStartedRunCount();
     sweptEndSlot = stored.getSweptEndSlot();
@@ -82,7 +84,13 @@ final class PartitionState implements CommandTarget {
     if (policy.getStateMachineVersion() == context.policy().getStateMachineVersion()) {
       PartitionClock clock = context.clock().advance(batch, policy, restore.isInProgress());
       context =
-          new LogContext(clock, policy, context.deliveries(), context.rules(), context.upgrader());
+          new LogContext(
+              clock,
+              policy,
+              context.deliveries(),
+              context.rules(),
+              context.upgrader(),
+              computeReleaseTime(policy, clock.getLogTime()));
     } else {
       switchVersion(batch, policy);
     }
@@ -91,6 +99,16 @@ final class PartitionState implements CommandTarget {
     if (startedRunCount == 0 && !restore.hasBegun() && context.rules().tracksSweep()) {
       sweptEndSlot = Slots.COUNT;
     }
+  }
+
+  /** A release before a restore does not concern its runs, and a rewind limits the time. */
+  private long computeReleaseTime(PartitionPolicy policy, long logTime) {
+    if (restore.isInProgress() || !context.rules().recordsHoldReleases()) {
+      return 0;
+    }
+    return context.policy().getTimeoutsHeld() && !policy.getTimeoutsHeld()
+        ? logTime
+        : Math.min(context.holdReleasedAt(), logTime);
   }
 
   private void switchVersion(CommandBatch batch, PartitionPolicy policy) {
@@ -113,7 +131,8 @@ final class PartitionState implements CommandTarget {
         PartitionMetadata.newBuilder()
             .setPolicy(context.policy())
             .setStartedRunCount(startedRunCount)
-            .setSweptEndSlot(sweptEndSlot);
+            .setSweptEndSlot(sweptEndSlot)
+            .setHoldReleasedAt(context.holdReleasedAt());
     context.clock().writeTo(metadata);
     context.deliveries().writeTo(metadata);
     context.upgrader().writeTo(metadata);
@@ -157,7 +176,8 @@ final class PartitionState implements CommandTarget {
   @Override
   public boolean prepareRun(Run run) {
     boolean isAdjusted = context.clock().adjustRecord(run.record);
-    return Waits.expireOpenWait(run, context) || isAdjusted;
+    boolean areDeadlinesChanged = EventDeadlines.closeDueNames(run, context);
+    return Waits.expireOpenWait(run, context) || isAdjusted || areDeadlinesChanged;
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** One element of the input of {@link ScriptWorkflow}. The field {@code op} selects its type. */
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(name = "wait", value = ScriptOperation.Wait.class),
   @JsonSubTypes.Type(name = "setLabel", value = ScriptOperation.SetLabel.class),
+  @JsonSubTypes.Type(name = "closeEventAt", value = ScriptOperation.CloseEventAt.class),
   @JsonSubTypes.Type(name = "step", value = ScriptOperation.Step.class),
   @JsonSubTypes.Type(name = "startChild", value = ScriptOperation.StartChild.class),
 })
@@ -84,6 +86,15 @@ public sealed interface ScriptOperation {
     @Override
     public ObjectNode execute(WorkflowContext context) {
       context.setLabel(name, value);
+      return createResult();
+    }
+  }
+
+  /** Refuses an event name from {@code time} on, in milliseconds since the epoch. */
+  record CloseEventAt(String name, long time) implements ScriptOperation {
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      context.closeEventAt(EventKey.of(name, byte[].class), Instant.ofEpochMilli(time));
       return createResult();
     }
   }

@@ -67,6 +67,16 @@ class ScriptWorkflowTest {
   }
 
   @Test
+  void closeEventAtEndsAWaitWithoutATimeout() throws Exception {
+    long time = environment.getTime().toEpochMilli() + 50;
+    startScript(
+        "a", "{'op':'closeEventAt','name':'scan','time':" + time + "},{'op':'wait','name':'scan'}");
+    environment.advanceTime(Duration.ofMillis(50));
+
+    assertThat(getResults("a")).isEqualTo("[{},{'type':'timeout'}]");
+  }
+
+  @Test
   void childExecutesItsOwnScript() throws Exception {
     startScript(
         "a", "{'op':'startChild','runId':'b','input':{'operations':[{'op':'step','name':'s'}]}}");

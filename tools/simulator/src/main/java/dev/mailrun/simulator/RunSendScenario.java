@@ -170,13 +170,16 @@ final class RunSendScenario {
     return true;
   }
 
-  static Command createStart(String runId, String workflow, int input) {
+  /**
+   * The text form of {@code input} must be JSON, as that of a number or of a list of numbers is.
+   */
+  static Command createStart(String runId, String workflow, Object input) {
     Command.Builder command = Command.newBuilder().setRunId(runId);
     command
         .getStartBuilder()
         .setWorkflow(workflow)
         .getInputBuilder()
-        .setData(ByteString.copyFromUtf8(Integer.toString(input)));
+        .setData(ByteString.copyFromUtf8(input.toString()));
     return command.build();
   }
 

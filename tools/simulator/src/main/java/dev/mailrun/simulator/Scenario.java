@@ -67,6 +67,7 @@ enum Scenario {
   REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   REPLIES(ReplyScenario::run, ReplyScenario::drawShape),
+  EVENT_DEADLINES(EventDeadlineScenario::run),
   RESTORE(RestoreScenario::run),
   RESTORED_VERSIONS(RestoredVersionScenario::run),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
@@ -103,7 +104,7 @@ enum Scenario {
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
                   .filter(scenario -> scenario != ENDED_LAG)
-                  .filter(scenario -> scenario != REPLIES)
+                  .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(
                       scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)

@@ -86,6 +86,9 @@ public final class HistoryCommand extends ClientCommand {
     if (entry.has("failure")) {
       return "failed: " + DescribeCommand.formatFailure(entry);
     }
+    if (entry.path("kind").asText().equals("close_event_at")) {
+      return Columns.formatTime(entry.path("value"));
+    }
     return entry.has("value") ? entry.path("value").asText() : entry.path("outcome").asText("open");
   }
 }

@@ -209,6 +209,16 @@ public interface WorkflowContext {
   <T> long send(String runId, EventKey<T> key, T payload);
 
   /**
+   * Refuses the events of {@code key} from the cluster time {@code time} on, whatever the handler
+   * is doing then, unless an operator holds the run's timeouts. Earlier events stay readable. A
+   * wait without a timeout ends once all its names are closed.
+   *
+   * <p>The call takes effect with the next wait, or before the next step. Of several times for one
+   * name the earliest applies, also after {@link #continueAsNew}.
+   */
+  void closeEventAt(EventKey<?> key, Instant time);
+
+  /**
    * Closes the mailbox, so that later sends are refused, and reads every unread event.
    *
    * @return the events in mailbox order; decode them with {@link Received#payloadAs}

@@ -11,7 +11,10 @@ import dev.mailrun.protocol.StartRun;
 public interface CommandTarget {
   LogContext getContext();
 
-  /** Adjusts the times of {@code run} and expires its overdue wait. Returns whether it changed. */
+  /**
+   * Adjusts the times of {@code run}, and applies its deadlines that have passed. Returns whether
+   * it changed.
+   */
   boolean prepareRun(Run run);
 
   /** Creates the run of {@code handle}, which the caller then stores. */

@@ -113,6 +113,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether the partition stores when the cluster's last timeout hold ended. */
+  default boolean recordsHoldReleases() {
+    return true;
+  }
+
   /** Returns whether a resume ends backoffs too, and reports if it had no effect. */
   default boolean endsBackoffsAtResume() {
     return true;

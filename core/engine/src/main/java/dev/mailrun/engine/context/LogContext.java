@@ -6,13 +6,16 @@ import dev.mailrun.protocol.PartitionPolicy;
 /**
  * The inputs of a command besides the command and its run. Any thread may read through an instance,
  * but only the engine's thread may apply a command with it, which changes {@code deliveries}.
+ *
+ * @param holdReleasedAt the log time at which the cluster's last timeout hold ended, or 0
  */
 public record LogContext(
     PartitionClock clock,
     PartitionPolicy policy,
     DeliveryRules deliveries,
     EarlierLogRules rules,
-    RunUpgrader upgrader) {
+    RunUpgrader upgrader,
+    long holdReleasedAt) {
   /** Returns the log time. */
   public long now() {
     return clock.getLogTime();

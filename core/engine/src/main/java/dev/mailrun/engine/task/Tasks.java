@@ -180,7 +180,8 @@ public final class Tasks {
     }
     boolean parked =
         failure != null
-            || (!defersParking && parkIfOverQuota(run, context))
+            || (!defersParking
+                && (parkIfOverQuota(run, context) || Markers.parkIfOverLimit(run, context)))
             || (resolved != null && Cancellations.parkIfIgnored(run, resolved.getWait(), context));
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)

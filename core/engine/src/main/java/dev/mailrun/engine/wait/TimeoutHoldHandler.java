@@ -23,6 +23,7 @@ public final class TimeoutHoldHandler extends RunCommandHandler {
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     CommandResult result = TimeoutHolds.setHold(run, command.getSetTimeoutHold(), context);
+    EventDeadlines.closeDueNames(run, context);
     Waits.expireOpenWait(run, context);
     // The leader dropped the entry if it fell due during the hold.
     return Outcome.changedIfOk(result, List.of(Table.TIMERS));

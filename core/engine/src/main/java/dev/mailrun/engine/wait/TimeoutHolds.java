@@ -29,8 +29,11 @@ public final class TimeoutHolds {
   private TimeoutHolds() {}
 
   static boolean isHeld(Run run, WaitEntryOrBuilder wait, LogContext context) {
-    return (context.policy().getTimeoutsHeld() || run.record.getTimeoutsHeld())
-        && wait.getNamesCount() > 0;
+    return isRunHeld(run, context) && wait.getNamesCount() > 0;
+  }
+
+  static boolean isRunHeld(Run run, LogContext context) {
+    return context.policy().getTimeoutsHeld() || run.record.getTimeoutsHeld();
   }
 
   public static boolean isOpenWaitHeld(Run run, LogContext context) {

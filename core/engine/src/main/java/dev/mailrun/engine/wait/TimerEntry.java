@@ -7,7 +7,8 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.WaitEntry;
 
 /**
- * The time of a run's TIMERS entry, which is never after the deadline of its open wait.
+ * The time of a run's TIMERS entry, which is never after the deadline of its open wait, nor after
+ * the next of its {@link EventDeadlines}.
  *
  * <p>Moving the entry takes two of the three store writes of a send. So when an event ends a wait
  * early, the entry stays for the next wait if it covers most of that wait's duration. If it falls
@@ -22,7 +23,9 @@ public final class TimerEntry {
 
   /** Returns the time of the entry, or {@link Long#MAX_VALUE}. */
   static long getDueTime(Run run) {
-    return isEarly(run) ? run.record.getEarlyTimerAt() : run.getDeadline();
+    return Math.min(
+        isEarly(run) ? run.record.getEarlyTimerAt() : run.getDeadline(),
+        EventDeadlines.getDueTime(run));
   }
 
   static boolean isEarly(Run run) {

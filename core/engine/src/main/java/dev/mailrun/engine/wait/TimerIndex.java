@@ -11,7 +11,10 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 
-/** The runs with an open wait, by the time of their {@link TimerEntry}. */
+/**
+ * The runs with an open wait or an event name that is to close, by the time of their {@link
+ * TimerEntry}.
+ */
 public final class TimerIndex implements RunIndex.ByDueTime {
   @Override
   public Table getTable() {

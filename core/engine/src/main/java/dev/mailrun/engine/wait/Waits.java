@@ -40,6 +40,7 @@ public final class Waits {
     WaitEntry.Builder wait =
         request.toBuilder().clearEvents().clearResolution().setOpenedAt(context.now());
     context.clock().computeDeadline(wait);
+    EventDeadlines.limitWait(run, wait);
     LastReads.beginWait(run, request);
     List<Long> sequences = readMatchingEvents(run, request);
     LastReads.recordWait(run, request, sequences, context);

@@ -103,6 +103,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean recordsHoldReleases() {
+    return version >= 4;
+  }
+
+  @Override
   public boolean endsBackoffsAtResume() {
     return version >= 4;
   }

@@ -1241,7 +1241,7 @@ components:
         retriedStep: {type: string}
         kind:
           type: string
-          enum: [time, random, version, decode_failure, cancellation_check, step_start, reply]
+          enum: [time, random, version, decode_failure, cancellation_check, step_start, reply, close_event_at]
         value: {type: integer}
         runId: {type: string}
         workflow: {type: string}

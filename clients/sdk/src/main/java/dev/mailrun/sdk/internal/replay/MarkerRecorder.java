@@ -51,6 +51,15 @@ final class MarkerRecorder {
   }
 
   /**
+   * Replays or records an action that its kind and name identify. New code may change its value.
+   */
+  void recordAction(HistoryEntry entry) {
+    if (!replayAction(entry, marker -> marker.getName().equals(entry.getMarker().getName()))) {
+      cursor.append(entry);
+    }
+  }
+
+  /**
    * Passes the marker of an action that the node applies, or returns false if the action is new.
    *
    * @param isSameAction compares a recorded marker that has the kind of {@code attempted}

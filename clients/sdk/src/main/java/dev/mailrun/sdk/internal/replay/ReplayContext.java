@@ -194,6 +194,17 @@ final class ReplayContext implements WorkflowContext {
   }
 
   @Override
+  public void closeEventAt(EventKey<?> key, Instant time) {
+    if (key.name().startsWith(Limits.CHILD_EVENT_PREFIX)) {
+      throw new IllegalArgumentException(
+          "event name \"" + key.name() + "\" is reserved, and cannot be closed");
+    }
+    markers.recordAction(
+        MarkerRecorder.createEntry(
+            MarkerKind.MARKER_KIND_CLOSE_EVENT_AT, key.name(), Millis.roundUp(time)));
+  }
+
+  @Override
   public List<Received<byte[]>> closeMailbox() {
     List<Received<byte[]>> events = new ArrayList<>();
     HistoryEntry recorded;

@@ -114,7 +114,7 @@ final class WaitRunner implements ScopedState {
     return wait;
   }
 
-  /** Waits without a timeout. The node ends such a wait at once if {@code name} is closed. */
+  /** Waits without a timeout. The node ends such a wait once {@code name} is closed. */
   MailboxEvent awaitEvent(String name) {
     List<MailboxEvent> events = awaitEvents(List.of(name));
     if (events.isEmpty()) {
@@ -129,6 +129,7 @@ final class WaitRunner implements ScopedState {
     if (recorded != null
         && recorded.getWait().getResolution() == WaitResolution.WAIT_RESOLUTION_TIMEOUT
         && recorded.getWait().hasDeadline()
+        && !recorded.getWait().getEndsAtClose()
         && hasSameNames(recorded.getWait(), names)) {
       throw cursor.diverge(recorded, "a wait without a timeout, but the outcome is a timeout");
     }

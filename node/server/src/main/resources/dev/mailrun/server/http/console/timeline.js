@@ -221,6 +221,8 @@ function describeMarker(run, {kind, name, value}) {
         title: [`Reply to #${value} `, createName(name)],
         details: [createEventReply(run.runId, value)],
       };
+    case 'close_event_at':
+      return {title: ['Refuse ', createName(name), ` from ${formatTime(value)}`]};
     default:
       return {title: [`Record ${kind} `, createName(name), ` = ${JSON.stringify(value)}`]};
   }

@@ -1,0 +1,174 @@
+package dev.mailrun.engine.wait;
+
+import static dev.mailrun.engine.Commands.createCommit;
+import static dev.mailrun.engine.Commands.createWait;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_CLOSE_EVENT_AT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.engine.EngineTestBase;
+import dev.mailrun.engine.TestPartition;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SetTimeoutHold;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EventDeadlineTest extends EngineTestBase {
+  private static final long DEADLINE = TestPartition.START_TIME + 1_000;
+
+  private int sendCount;
+
+  private static HistoryEntry createClosing(String name, long time) {
+    var marker =
+        MarkerEntry.newBuilder().setKind(MARKER_KIND_CLOSE_EVENT_AT).setName(name).setValue(time);
+    return HistoryEntry.newBuilder().setMarker(marker).build();
+  }
+
+  private void closeAt(String name, long time) {
+    run.commit(createCommit(createClosing(name, time)));
+  }
+
+  private ResultCode sendAt(long time, String name) {
+    partition.now = time;
+    return run.send(name, "r" + sendCount++).getCode();
+  }
+
+  private void holdRun(boolean held) {
+    run.apply(Command.newBuilder().setSetTimeoutHold(SetTimeoutHold.newBuilder().setHeld(held)));
+  }
+
+  private void holdCluster(boolean held) {
+    partition.setPolicy(partition.engine.getPolicy().toBuilder().setTimeoutsHeld(held));
+  }
+
+  @Test
+  void stampDecidesEachSendWithoutATimer() {
+    closeAt("change", DEADLINE);
+
+    assertThat(sendAt(DEADLINE - 1, "change")).isEqualTo(RESULT_CODE_ACCEPTED);
+    assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+    assertThat(sendAt(DEADLINE, "scan")).isEqualTo(RESULT_CODE_ACCEPTED);
+    assertThat(run.send("change", "r0").getCode()).isEqualTo(RESULT_CODE_DUPLICATE);
+    run.openWait(createWait("change"));
+    assertThat(run.getLastSequences()).containsExactly(1L);
+  }
+
+  @Test
+  void earliestTimeAppliesAcrossGenerations() {
+    closeAt("change", DEADLINE + 5);
+    closeAt("change", DEADLINE);
+    run.continueAsNew();
+    closeAt("change", DEADLINE + 10);
+
+    assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+    assertThat(run.getDueTime(Table.TIMERS)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void waitWithoutDeadlineEndsWhenItsLastNameCloses() {
+    closeAt("past", 0);
+    closeAt("first", DEADLINE);
+    closeAt("last", DEADLINE + 5);
+    run.openWait(createWait("past", "first", "last"));
+
+    partition.now = DEADLINE + 4;
+    run.expire();
+    assertThat(run.describe().hasOpenWait()).isTrue();
+    partition.now++;
+    assertThat(partition.findDueRunIds(Table.TIMERS)).containsExactly(run.runId());
+    run.expire();
+    assertThat(run.getLastWait().getResolution()).isEqualTo(WAIT_RESOLUTION_TIMEOUT);
+  }
+
+  @Test
+  void waitWithAnOpenNameHasNoDeadline() {
+    closeAt("change", DEADLINE);
+    run.openWait(createWait("change", "scan"));
+
+    assertThat(run.describe().getOpenWait().hasDeadline()).isFalse();
+  }
+
+  @Test
+  void laterHoldDoesNotReopenTheName() {
+    closeAt("change", DEADLINE);
+    assertThat(run.getDueTime(Table.TIMERS)).isEqualTo(DEADLINE);
+    partition.now = DEADLINE;
+    run.expire();
+    holdCluster(true);
+
+    assertThat(sendAt(DEADLINE + 1, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+  }
+
+  @Test
+  void heldNameStaysOpenAndDelaysNoSleep() {
+    closeAt("change", DEADLINE);
+    run.openWait(createWait().setDeadline(DEADLINE + 500));
+    holdCluster(true);
+    partition.now = DEADLINE;
+    run.expire();
+
+    assertThat(run.getDueTime(Table.TIMERS)).isEqualTo(DEADLINE + 500);
+    assertThat(sendAt(DEADLINE + 1, "change")).isEqualTo(RESULT_CODE_ACCEPTED);
+    holdCluster(false);
+    assertThat(sendAt(DEADLINE + 2, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseBetweenTwoHoldsClosesTheNameUnlessTheRunIsHeld(boolean isRunHeld) {
+    closeAt("change", DEADLINE);
+    holdRun(isRunHeld);
+    holdCluster(true);
+    partition.now = DEADLINE;
+    run.expire();
+    partition.now++;
+    holdCluster(false);
+    holdCluster(true);
+    holdRun(false);
+
+    assertThat(sendAt(DEADLINE + 2, "change"))
+        .isEqualTo(isRunHeld ? RESULT_CODE_ACCEPTED : RESULT_CODE_EVENT_CLOSED);
+  }
+
+  @Test
+  void lateEventWinsDuringTheHoldOfItsRun() {
+    holdRun(true);
+    closeAt("change", 0);
+    run.openWait(createWait("change"));
+
+    assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_ACCEPTED);
+    assertThat(run.getLastSequences()).containsExactly(1L);
+    holdRun(false);
+    holdCluster(true);
+    assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+  }
+
+  @Test
+  void closedRunHasNoTimer() {
+    closeAt("change", DEADLINE);
+    run.complete();
+
+    assertThat(run.getDueTime(Table.TIMERS)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void tooManyDeadlinesParkTheRunAndStillApply() {
+    IntStream.range(0, 256).forEach(index -> closeAt("name" + index, DEADLINE));
+    assertThat(run.describe().getStatus()).isEqualTo(RUN_STATUS_RUNNING);
+
+    closeAt("change", DEADLINE);
+
+    assertThat(run.describe().getFailure().getMessage()).contains("257 names");
+    assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+  }
+}
