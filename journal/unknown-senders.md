@@ -42,4 +42,4 @@ and its JSON comes from an HTTP caller. One mark remains, and it means "unknown"
 | Symptom | Why it remains |
 |---|---|
 | A client of 0.4.0 writes 12 euros, and a worker with the rules of 0.3.0 reads 12 cents | A worker of 0.3.0 cannot be changed, and a client encodes before it knows the cluster's version or the run's worker. Such clients are upgraded last |
-| `MailrunClient` decodes the result of a run of 0.3.0 by the present rules, and `EncodedValue.decode` ignores the mark | Both lack a run to park and a definition to hold the assumption |
+| A client decodes a step result or loop state of 0.3.0, from the history, by the present rules | An entry does not name its rules. Results, status values, inputs and events do: `EncodedValue` uses the earlier rules or refuses |

@@ -4,6 +4,7 @@ import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.internal.codec.CodecRules;
 import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
+import dev.mailrun.sdk.internal.codec.ReleaseComparison;
 import dev.mailrun.sdk.internal.codec.ThreadRules;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -17,15 +18,33 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedValue {
   public static final String JSON_CONTENT_TYPE = "application/json";
 
+  private static final String UNKNOWN_SENDER_REASON =
+      "the SDK of 0.3.0 and this one map it to JSON differently, and its sender is unknown. In a"
+          + " handler, use payloadAs. Elsewhere, decode a copy from EncodedValue.ofBytes if the"
+          + " JSON has the form that the class declares";
+
+  /** The release whose rules have produced the bytes. */
+  private enum Writer {
+    CURRENT,
+    EARLIER,
+    UNKNOWN
+  }
+
   private final byte[] bytes;
   private final String contentType;
+  private final transient Writer writer;
 
   /** The rules of the decoding that has created this value, if any. */
   private final transient @Nullable CodecRules rules = ThreadRules.findFixedRules();
 
   /** Takes ownership of {@code bytes}. */
   EncodedValue(byte[] bytes, String contentType) {
+    this(bytes, contentType, ThreadRules.isSenderUnknown() ? Writer.UNKNOWN : Writer.CURRENT);
+  }
+
+  private EncodedValue(byte[] bytes, String contentType, Writer writer) {
     this.bytes = bytes;
+    this.writer = writer;
     this.contentType = contentType.isEmpty() ? JSON_CONTENT_TYPE : contentType;
   }
 
@@ -47,7 +66,19 @@ public final class EncodedValue {
   }
 
   static Optional<EncodedValue> fromProto(boolean present, Payload payload) {
-    return present ? Optional.of(Payloads.toEncodedValue(payload)) : Optional.empty();
+    return fromProto(present, payload, CodecVersion.CURRENT);
+  }
+
+  /** {@code codecVersion} is that of the handler that has written the payload. */
+  static Optional<EncodedValue> fromProto(boolean present, Payload payload, int codecVersion) {
+    Writer writer =
+        codecVersion < CodecVersion.CURRENT
+            ? Writer.EARLIER
+            : (payload.getCodecUnknown() ? Writer.UNKNOWN : Writer.CURRENT);
+    return present
+        ? Optional.of(
+            new EncodedValue(payload.getData().toByteArray(), payload.getContentType(), writer))
+        : Optional.empty();
   }
 
   /** Does the same as {@link #decode(TypeToken)} for a class. */
@@ -63,10 +94,22 @@ public final class EncodedValue {
   /**
    * Decodes the value with {@code codec}.
    *
-   * @throws PayloadDecodeException if the bytes are not a value of {@code type}
+   * @throws PayloadDecodeException if the bytes are not a value of {@code type}, or if an SDK of
+   *     0.3.0 may have sent them and would have meant another value
    */
   public <T> @Nullable T decode(TypeToken<T> type, PayloadCodec codec) {
     Payload payload = Payloads.toPayload(this);
+    if (writer != Writer.CURRENT) {
+      ReleaseComparison<T> comparison = ReleaseComparison.create(codec, type);
+      return comparison.decode(
+          payload,
+          ambiguous -> {
+            if (writer == Writer.UNKNOWN) {
+              throw Payloads.createDecodeException(type, UNKNOWN_SENDER_REASON, null);
+            }
+            return comparison.decodeAsEarlier(ambiguous);
+          });
+    }
     // A handler of 0.2.0 got this value, so that a replay needs its rules.
     return rules != null && rules.version() == CodecVersion.FIRST_STRICT
         ? ThreadRules.callWithRules(rules, () -> Payloads.decode(codec, payload, type))

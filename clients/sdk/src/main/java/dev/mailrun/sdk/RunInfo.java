@@ -44,12 +44,13 @@ public record RunInfo(
         Instant.ofEpochMilli(run.getStartedAt()),
         toOptionalInstant(run.getClosedAt()),
         EncodedValue.fromProto(run.hasInput(), run.getInput()),
-        EncodedValue.fromProto(run.hasResult(), run.getResult()),
+        EncodedValue.fromProto(run.hasResult(), run.getResult(), run.getCodec().getVersion()),
         FailureInfo.fromProto(run.hasFailure(), run.getFailure()),
         run.hasOpenWait()
             ? Optional.of(HistoryItem.Wait.fromProto(run.getOpenWait()))
             : Optional.empty(),
-        EncodedValue.fromProto(run.hasCustomStatus(), run.getCustomStatus()),
+        EncodedValue.fromProto(
+            run.hasCustomStatus(), run.getCustomStatus(), run.getCodec().getVersion()),
         run.getLoopsList().stream().map(LoopInfo::fromProto).toList(),
         run.getHistoryLength(),
         run.getEventCount(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
@@ -16,6 +17,7 @@ import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import dev.mailrun.sdk.internal.migration.EarlierRules;
 import dev.mailrun.sdk.internal.migration.UnknownSenderDecoder;
 import dev.mailrun.sdk.workflow.ReplayAssumption;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,17 @@ final class UnknownSenderTest {
         .hasMessageContainingAll("Charge", "UNKNOWN_SENDERS_WERE_0_3_0");
     assertThat(decode(payload, type, UNKNOWN_SENDERS_WERE_0_3_0)).isEqualTo(charge);
     assertThat(decode(payload, type, UNKNOWN_SENDERS_WERE_CURRENT)).isEqualTo(new Charge(125_000L));
+  }
+
+  @Test
+  void encodedValueFromAnUnknownSenderDecodesOnlyIfItHasOneMeaning() {
+    Payload payload = encodeAsRelease3(new Charge(1250L), TypeToken.of(Charge.class));
+    EncodedValue value = decode(payload, TypeToken.of(EncodedValue.class));
+
+    assertThatThrownBy(() -> value.decode(Charge.class))
+        .isInstanceOf(PayloadDecodeException.class)
+        .hasMessageContaining("its sender is unknown");
+    assertThat(value.decode(new TypeToken<Map<String, Long>>() {})).containsEntry("amount", 1250L);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.mailrun.engine.query;
 
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 
@@ -13,8 +15,14 @@ public final class GetEventHandler implements RunQueryHandler {
     if (sequence < 1 || sequence > run.mailbox.getEventCount()) {
       RunQueries.setEventNotFound(result, sequence);
     } else {
-      result.addEvents(
-          RunQueries.describeEvent(run, sequence, run.mailbox.getEvent(sequence), true));
+      StoredEvent event = run.mailbox.getEvent(sequence);
+      MailboxEvent.Builder description = RunQueries.describeEvent(run, sequence, event, true);
+      if (description.hasPayload()
+          && context.rules().storesCodecMarks()
+          && sequence <= run.mailbox.getUnmarkedEventCount()) {
+        description.getPayloadBuilder().setCodecUnknown(true);
+      }
+      result.addEvents(description);
     }
   }
 }

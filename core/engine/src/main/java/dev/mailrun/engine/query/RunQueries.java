@@ -30,6 +30,11 @@ final class RunQueries {
   /** Adds the holds, and the deadline that the run's next command will store. */
   static RunDescription.Builder describeRun(Run run, boolean includePayloads, LogContext context) {
     RunDescription.Builder description = describeRun(run, includePayloads);
+    if (description.hasInput()
+        && context.rules().storesCodecMarks()
+        && !run.record.hasUnmarkedEventCount()) {
+      description.getInputBuilder().setCodecUnknown(true);
+    }
     if (description.hasOpenWait()) {
       description.setOpenWait(context.clock().getAdjustedWait(run.record));
     }

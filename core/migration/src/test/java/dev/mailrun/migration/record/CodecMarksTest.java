@@ -61,6 +61,16 @@ class CodecMarksTest extends EngineTestBase {
   }
 
   @Test
+  void readsMarkWhatWasStoredBeforeVersion4() {
+    switchToVersion4();
+    assertThat(run.describe().getInput().getCodecUnknown()).isTrue();
+    run.send("payment", "r2");
+
+    assertThat(run.getEvent(1).getPayload().getCodecUnknown()).isTrue();
+    assertThat(run.getEvent(2).getPayload().getCodecUnknown()).isFalse();
+  }
+
+  @Test
   void onlyAMarkedSendOfVersion4KeepsAMarkAndItIsNoConflict() {
     switchToVersion4();
     run = partition.getRun("new");

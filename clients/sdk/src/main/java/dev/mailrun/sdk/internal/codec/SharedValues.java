@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * value may be in a static field or a cache, where the replay of a run of 0.3.0 would read it.
  */
 public final class SharedValues {
-  private static final CodecRules RELEASE_3_RULES =
-      new CodecRules(CodecVersion.SECOND_STRICT, null);
+  static final CodecRules RELEASE_3_RULES = new CodecRules(CodecVersion.SECOND_STRICT, null);
 
   private static volatile @Nullable JavaType changedType;
 

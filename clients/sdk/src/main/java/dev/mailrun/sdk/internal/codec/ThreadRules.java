@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadRules {
   private static final ThreadLocal<Supplier<CodecRules>> SELECTOR = new ThreadLocal<>();
 
-  private record FixedSelector(CodecRules rules) implements Supplier<CodecRules> {
+  private record FixedSelector(CodecRules rules, boolean isSenderUnknown)
+      implements Supplier<CodecRules> {
     @Override
     public CodecRules get() {
       return rules;
@@ -21,7 +22,17 @@ public final class ThreadRules {
 
   /** Runs {@code action} with {@code rules}, also inside a handler. */
   public static <T extends @Nullable Object> T callWithRules(CodecRules rules, Supplier<T> action) {
-    return callWithSelector(new FixedSelector(rules), action);
+    return callWithSelector(new FixedSelector(rules, false), action);
+  }
+
+  /** Like {@link #callWithRules}, for a payload that 0.3.0 may have written. */
+  static <T extends @Nullable Object> T callForUnknownSender(CodecRules rules, Supplier<T> action) {
+    return callWithSelector(new FixedSelector(rules, true), action);
+  }
+
+  /** Returns whether the innermost rules are those of {@link #callForUnknownSender}. */
+  public static boolean isSenderUnknown() {
+    return SELECTOR.get() instanceof FixedSelector fixed && fixed.isSenderUnknown();
   }
 
   /** Runs {@code handler}, and calls {@code selector} whenever it maps a value itself. */
