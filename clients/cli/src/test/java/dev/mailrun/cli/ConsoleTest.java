@@ -118,6 +118,24 @@ final class ConsoleTest {
   }
 
   @Test
+  void timelineShowsRepliesCutOffsAndClosePolicies() throws Exception {
+    String operations =
+        """
+        {"operations": [{"op": "closeEventAt", "name": "late", "time": 86400000},
+          {"op": "startChild", "runId": "leg", "input": {}, "parentClosePolicy": "cancel"},
+          {"op": "wait", "name": "change", "reply": {"accepted": true}}]}""";
+    http.startRun("replying", "script", operations);
+    http.post("/v1/runs/replying/events/change?replyWaitMs=60000", "{}");
+    signIn("#/run?id=replying");
+
+    browser.waitForText(".timeline", "Refuse late from 1970-01-02");
+    browser.waitForText(".timeline", "When this run closes: cancel");
+    browser.waitForText(".timeline", "Reply to #");
+    browser.executeScript("document.querySelector('.timeline .handler details').open = true");
+    browser.waitForText(".timeline", "\"accepted\": true");
+  }
+
+  @Test
   void searchFiltersAndPages() throws Exception {
     for (int index = 0; index < 60; index++) {
       http.startRun("paged-" + index, "paged", "{}");

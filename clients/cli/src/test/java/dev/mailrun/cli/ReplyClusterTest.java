@@ -11,7 +11,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Requests and replies through HTTP, the command line and the SDK, against real nodes. */
+/**
+ * Replies, event deadlines and close policies through HTTP, the command line and the SDK, against
+ * real nodes.
+ */
 class ReplyClusterTest extends SdkTestBase {
   private static final String WAIT = "?replyWaitMs=80000";
   private static final String GATE = "{'op':'wait','name':'gate'}";
@@ -75,6 +78,28 @@ class ReplyClusterTest extends SdkTestBase {
     assertThat(format(http.post("/v1/runs/invalid/events/change" + WAIT, "1")))
         .startsWith("202 {'outcome':'accepted','sequence':1,'referenceId':")
         .endsWith(REPLIED);
+  }
+
+  @Test
+  void closedNameRefusesARequestAndTheParentsEndTerminatesItsChild() throws Exception {
+    startScript(
+        "parent",
+        "{'op':'closeEventAt','name':'change','time':1000}",
+        "{'op':'startChild','runId':'child','input':{'operations':["
+            + GATE
+            + "]},'parentClosePolicy':'terminate'}",
+        GATE);
+    http.waitForOpenWait("parent");
+    assertThat(http.post("/v1/runs/parent/events/change" + WAIT, "1").summary())
+        .isEqualTo("409 event_closed");
+    assertThat(cluster.runCommand("history", "parent").output())
+        .containsPattern("close_event_at change +1970-01-01T00:00:01Z")
+        .contains("script child, terminate at close");
+
+    http.send("parent", "gate", "a", "1");
+
+    assertThat(http.waitForClose("child").at("/failure/message").asText())
+        .isEqualTo("The parent run has closed");
   }
 
   @Test

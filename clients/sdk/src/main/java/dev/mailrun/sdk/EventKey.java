@@ -1,5 +1,6 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.Limits;
 import java.util.Objects;
 
 /**
@@ -11,7 +12,11 @@ import java.util.Objects;
  */
 public record EventKey<T>(String name, TypeToken<T> type) {
   public EventKey {
-    Names.requireValid("name", name);
+    // The key of a child's outcome has a prefix before a run ID of any valid length.
+    String prefix = Limits.CHILD_EVENT_PREFIX;
+    Names.requireValid(
+        "name",
+        name.startsWith(prefix) && !name.equals(prefix) ? name.substring(prefix.length()) : name);
     Objects.requireNonNull(type, "type");
   }
 

@@ -74,6 +74,7 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
   /**
    * A recorded value or action. {@code kind} is, for example, "time", "random" or "version". A
    * "reply" has the name and the sequence of its event, and a "close_event_at" a name and a time.
+   * The name of a "cancel_child" is a run ID.
    */
   public record Marker(String kind, String name, long value) implements Operation {}
 

@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.JacksonCodec;
+import dev.mailrun.sdk.workflow.ChildRequest;
+import dev.mailrun.sdk.workflow.ParentClosePolicy;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.WaitOptions;
@@ -19,6 +21,7 @@ import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** One element of the input of {@link ScriptWorkflow}. The field {@code op} selects its type. */
@@ -122,11 +125,22 @@ public sealed interface ScriptOperation {
     }
   }
 
-  /** Starts another script as a child, and does not wait for it. */
-  record StartChild(String runId, ScriptWorkflow.@Nullable Input input) implements ScriptOperation {
+  /**
+   * Starts another script as a child, and does not wait for it. The policy's name may have any
+   * case.
+   */
+  record StartChild(
+      String runId, ScriptWorkflow.@Nullable Input input, @Nullable String parentClosePolicy)
+      implements ScriptOperation {
     @Override
     public ObjectNode execute(WorkflowContext context) {
-      context.startChild(runId, ScriptWorkflow.NAME, input, ScriptWorkflow.Result.class);
+      var request = new ChildRequest(runId, ScriptWorkflow.NAME, input);
+      if (parentClosePolicy != null) {
+        request =
+            request.withParentClosePolicy(
+                ParentClosePolicy.valueOf(parentClosePolicy.toUpperCase(Locale.ROOT)));
+      }
+      context.startChild(request, ScriptWorkflow.Result.class);
       return createResult();
     }
   }

@@ -12,6 +12,8 @@ import dev.mailrun.sdk.RunState;
 import dev.mailrun.testkit.TestEnvironment;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScriptWorkflowTest {
   private static final EventKey<byte[]> SCAN = EventKey.of("scan", byte[].class);
@@ -74,6 +76,21 @@ class ScriptWorkflowTest {
     environment.advanceTime(Duration.ofMillis(50));
 
     assertThat(getResults("a")).isEqualTo("[{},{'type':'timeout'}]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abandon, RUNNING", "CANCEL, CANCELLED", "terminate, CANCELLED"})
+  void parentClosePolicyActsOnAWaitingChild(String policy, RunState expected) {
+    String input = "{'operations':[{'op':'wait','name':'scan'}]}";
+    startScript(
+        "a",
+        "{'op':'startChild','runId':'b','input':"
+            + input
+            + ",'parentClosePolicy':'"
+            + policy
+            + "'}");
+
+    assertThat(client.describe("b").orElseThrow().state()).isEqualTo(expected);
   }
 
   @Test

@@ -86,6 +86,7 @@ final class ReplyScenario {
     Map<Integer, String> repliesInBackup = new TreeMap<>();
     disruption.runAndHeal(() -> repliesInBackup.putAll(source.replies));
     source.waitForReplies();
+    source.checkOtherInstances();
     disruption.checkRestoredCluster(
         cluster -> {
           var target = new ReplyScenario(simulation, cluster);
@@ -185,6 +186,18 @@ final class ReplyScenario {
         ANSWER_TIMEOUT);
     // A reply that only a former leader had would now be missing or differ.
     replies.keySet().forEach(request -> checkAnswer(request, readReply(request)));
+  }
+
+  /** The address of an earlier run with the same ID, or of a purged run, gets no reply. */
+  private void checkOtherInstances() {
+    ReplyAddress address = requireNonNull(addresses.get(1));
+    for (ReplyAddress.Builder other :
+        List.of(
+            address.toBuilder().setInstanceId(~address.getInstanceId()),
+            address.toBuilder().setRunId("absent"))) {
+      QueryResult result = operator.executeQuery(Queries.createReplyQuery(other.build(), 0));
+      check(result.getReplyState() == ReplyState.REPLY_STATE_EXPIRED, 1, result);
+    }
   }
 
   private void closeRuns() {

@@ -68,6 +68,7 @@ enum Scenario {
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   REPLIES(ReplyScenario::run, ReplyScenario::drawShape),
   EVENT_DEADLINES(EventDeadlineScenario::run),
+  CHILD_POLICIES(ChildPolicyScenario::run),
   RESTORE(RestoreScenario::run),
   RESTORED_VERSIONS(RestoredVersionScenario::run),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
@@ -105,6 +106,7 @@ enum Scenario {
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
                   .filter(scenario -> scenario != ENDED_LAG)
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
+                  .filter(scenario -> scenario != CHILD_POLICIES)
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(
                       scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)

@@ -69,7 +69,7 @@ public final class HistoryCommand extends ClientCommand {
       case "wait" -> DescribeCommand.formatWait(entry);
       case "loop" -> DescribeCommand.formatIteration(entry);
       case "marker" -> entry.path("kind").asText() + " " + entry.path("name").asText();
-      case "start_child" -> entry.path("workflow").asText() + " " + entry.path("runId").asText();
+      case "start_child" -> formatChild(entry);
       case "send_event" -> entry.path("name").asText() + " to " + entry.path("runId").asText();
       default -> entry.path("name").asText();
     };
@@ -86,9 +86,19 @@ public final class HistoryCommand extends ClientCommand {
     if (entry.has("failure")) {
       return "failed: " + DescribeCommand.formatFailure(entry);
     }
-    if (entry.path("kind").asText().equals("close_event_at")) {
-      return Columns.formatTime(entry.path("value"));
-    }
-    return entry.has("value") ? entry.path("value").asText() : entry.path("outcome").asText("open");
+    return switch (entry.path("kind").asText()) {
+      case "" -> entry.path("outcome").asText("open");
+      case "close_event_at" -> Columns.formatTime(entry.path("value"));
+      case "cancel_child" -> "requested";
+      default -> entry.path("value").asText();
+    };
+  }
+
+  private static String formatChild(JsonNode entry) {
+    String policy = entry.path("parentClosePolicy").asText("abandon");
+    return entry.path("workflow").asText()
+        + " "
+        + entry.path("runId").asText()
+        + (policy.equals("abandon") ? "" : ", " + policy + " at close");
   }
 }

@@ -178,6 +178,13 @@ public interface WorkflowContext {
   }
 
   /**
+   * Does the same as {@link #startChild(String, String, Object, Class)} for a request with options.
+   */
+  default <R> ChildRun<R> startChild(ChildRequest request, Class<R> resultType) {
+    return startChildren(List.of(request), resultType).getFirst();
+  }
+
+  /**
    * Starts each of {@code requests} as a child exactly once, up to 256 of them concurrently.
    *
    * @return the children in the order of {@code requests}

@@ -81,8 +81,11 @@ public final class Children {
   }
 
   public static boolean hasOutcome(Run parent, String childRunId, long number) {
-    long instanceId =
-        Identifiers.deriveInstanceId(parent.record.getInstanceId(), childRunId, number);
+    return hasOutcome(
+        parent, Identifiers.deriveInstanceId(parent.record.getInstanceId(), childRunId, number));
+  }
+
+  static boolean hasOutcome(Run parent, long instanceId) {
     return parent.mailbox.findSequence(Identifiers.formatOutcomeReferenceId(instanceId)) != 0;
   }
 }

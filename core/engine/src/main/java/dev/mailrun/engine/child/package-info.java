@@ -1,2 +1,2 @@
-/** The identities and outcomes of child runs. */
+/** The identities and outcomes of child runs, and their cancellation by the parent. */
 package dev.mailrun.engine.child;

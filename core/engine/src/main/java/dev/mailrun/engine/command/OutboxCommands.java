@@ -17,7 +17,9 @@ public final class OutboxCommands {
         || send.hasTargetGeneration()
         || !send.getEarlierReferenceId().isEmpty()
         || isOutboxStart(send.getStart())
-        || isOutboxStart(command.getStart());
+        || isOutboxStart(command.getStart())
+        || command.getCancel().hasParent()
+        || command.getTerminate().hasParent();
   }
 
   private static boolean isOutboxStart(StartRun start) {

@@ -2,18 +2,20 @@ package dev.mailrun.engine.lifecycle;
 
 import static dev.mailrun.engine.command.Checks.checkReason;
 
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
 
 /** Requests the cancellation of a run. */
 public final class CancelHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return Permission.ADMIN;
+    return command.getCancel().hasParent() ? Permission.NODE : Permission.ADMIN;
   }
 
   @Override
@@ -28,6 +30,10 @@ public final class CancelHandler extends RunCommandHandler {
 
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    if (command.getCancel().hasParent()
+        && !ChildStops.isAddressee(run, command.getCancel().getParent())) {
+      return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
+    }
     return Outcome.changedIfOk(Lifecycle.cancelRun(run, command.getCancel(), context.now()));
   }
 }

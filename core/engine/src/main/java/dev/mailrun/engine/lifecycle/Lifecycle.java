@@ -10,6 +10,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
@@ -203,6 +204,7 @@ public final class Lifecycle {
         .clearDispatchAt()
         .setParentNotificationPending(!run.record.getParentRunId().isEmpty());
     UnreadEvents.applyPolicy(run);
+    ChildStops.recordClose(run);
   }
 
   private static boolean isCancellationDelivered(Run run) {

@@ -4,12 +4,14 @@ import static dev.mailrun.engine.command.Checks.checkReason;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class TerminateHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return Permission.ADMIN;
+    return command.getTerminate().hasParent() ? Permission.NODE : Permission.ADMIN;
   }
 
   @Override
@@ -47,6 +49,10 @@ public final class TerminateHandler extends RunCommandHandler {
 
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    if (command.getTerminate().hasParent()
+        && !ChildStops.isAddressee(run, command.getTerminate().getParent())) {
+      return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
+    }
     return Outcome.changedIfOk(Lifecycle.terminateRun(run, command.getTerminate(), context));
   }
 }

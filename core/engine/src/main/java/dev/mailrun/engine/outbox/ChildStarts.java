@@ -3,6 +3,7 @@ package dev.mailrun.engine.outbox;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 
 import dev.mailrun.engine.build.RestoredVersions;
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
@@ -14,6 +15,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StartRun;
 import java.util.ArrayList;
@@ -69,6 +71,9 @@ final class ChildStarts {
                 .clearRenewedStamp()
                 .setResult(answer.getCode())
                 .setInstanceId(answer.getInstanceId());
+            if (answer.getCode() == ResultCode.RESULT_CODE_STARTED) {
+              ChildStops.recordStart(run, updated);
+            }
           }
           return updated.build();
         });

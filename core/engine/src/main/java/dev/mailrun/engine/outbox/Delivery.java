@@ -9,9 +9,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first message in the outbox of a run, or a batch of child starts. Receivers deduplicate the
- * commands, so they may be sent any number of times, and in any order. {@link CompleteDelivery}
- * records the answers.
+ * The first message in the outbox of a run, or a batch that starts or stops children. Receivers
+ * deduplicate the commands, so they may be sent any number of times, and in any order. {@link
+ * CompleteDelivery} records the answers.
  *
  * @param lookup in place of commands, for a send that is not yet bound to an instance
  */

@@ -7,6 +7,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import dev.mailrun.engine.build.RestoredVersions;
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.Resends;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The messages of a run for other runs. They are derived from its state instead of queued: first
  * the open history entry, then the outcome for the parent, then the events for the follow-up run.
  * The first message stays the same until its answer is recorded. {@link Resends} are sent while no
- * derived message is pending.
+ * derived message is pending, and {@link ChildStops} precede all others.
  */
 public final class Outbox {
   private static final CommandResult ALREADY_COMPLETED =
@@ -46,7 +47,9 @@ public final class Outbox {
   private Outbox() {}
 
   public static boolean hasMessage(Run run) {
-    return hasDerivedMessage(run) || run.record.getPendingResendsCount() > 0;
+    return hasDerivedMessage(run)
+        || run.record.getPendingResendsCount() > 0
+        || ChildStops.hasBatch(run);
   }
 
   private static boolean hasDerivedMessage(Run run) {
@@ -75,6 +78,14 @@ public final class Outbox {
   public static @Nullable Delivery getNextDelivery(Run run, LogContext context) {
     if (!hasMessage(run)) {
       return null;
+    }
+    if (ChildStops.hasBatch(run)) {
+      return new Delivery(
+          run.record.getInstanceId(),
+          ChildStops.getDeliveryId(run),
+          ChildStops.buildCommands(run),
+          true,
+          null);
     }
     if (!hasDerivedMessage(run)) {
       Command resend = Resends.buildCommand(run, context);
@@ -109,6 +120,11 @@ public final class Outbox {
       Run run, CompleteDelivery completion, LogContext context) {
     RunRecord.Builder record = run.record;
     long deliveryId = completion.getDeliveryId();
+    if (deliveryId == ChildStops.getDeliveryId(run)
+        && completion.getInstanceId() == record.getInstanceId()) {
+      ChildStops.recordAnswers(run, completion.getChildAnswersList());
+      return RunResults.OK;
+    }
     boolean isResend =
         record.getPendingResendsCount() > 0 && deliveryId == Resends.getDeliveryId(run);
     boolean isPending = isResend || (hasDerivedMessage(run) && deliveryId == getDeliveryId(run));

@@ -1,5 +1,6 @@
 package dev.mailrun.engine.retention;
 
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.context.RunUpgrader;
@@ -97,6 +98,7 @@ public final class Retention {
     context.upgrader().continueReadSearch(run, context);
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
+    ChildStops.refillBatch(run);
     LastReads.purgeObsoleteDrainedEvents(run, MAX_ITEMS_PER_STAGE);
     if (!record.getHistoryPurged() && now >= computeExpiryTime(run, context)) {
       run.history.discardAll();
@@ -130,6 +132,7 @@ public final class Retention {
         || Replies.hasUnpurgedReplies(run)
         || LastReads.hasObsoleteDrainedEvents(run)
         || Children.hasObsoleteOutcomes(run)
+        || ChildStops.isRefillDue(run)
         || UnreadEvents.isSearchingForForward(run);
   }
 
@@ -145,6 +148,7 @@ public final class Retention {
     if (!run.isClosed()
         || record.hasReadSearch()
         || Outbox.hasMessage(run)
+        || ChildStops.isRefillDue(run)
         || UnreadEvents.isSearchingForForward(run)) {
       return Long.MAX_VALUE;
     }

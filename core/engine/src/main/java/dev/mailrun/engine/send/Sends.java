@@ -8,6 +8,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
@@ -184,6 +185,7 @@ public final class Sends {
     if (send.getRemainingForwardCount() == 1) {
       run.record.clearAwaitingForwards();
     }
+    ChildStops.recordOutcome(run, send);
     if (Children.isObsoleteOutcome(run, send)) {
       return run.mailbox.appendDiscarded(send, now);
     }

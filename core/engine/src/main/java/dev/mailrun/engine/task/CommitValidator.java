@@ -16,6 +16,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.ParentClosePolicy;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.UnreadEventPolicy;
@@ -125,5 +126,8 @@ final class CommitValidator {
     checkPayload("The child's input", child.getInput());
     LabelChecks.checkStartLabels(child.getLabelsList());
     check(child.getRenewedStamp() == 0, "The child's renewedStamp must be 0");
+    check(
+        child.getParentClosePolicy() != ParentClosePolicy.UNRECOGNIZED,
+        "The child's parentClosePolicy is unknown");
   }
 }

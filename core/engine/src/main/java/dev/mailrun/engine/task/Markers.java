@@ -1,8 +1,10 @@
 package dev.mailrun.engine.task;
 
+import static dev.mailrun.engine.command.Checks.checkName;
 import static dev.mailrun.engine.command.Checks.checkPayload;
 import static dev.mailrun.engine.command.Checks.checkSentName;
 
+import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
@@ -27,6 +29,8 @@ final class Markers {
     checkPayload("The reply", marker.getReply());
     if (marker.getKind() == MarkerKind.MARKER_KIND_CLOSE_EVENT_AT) {
       checkSentName(marker.getName());
+    } else if (marker.getKind() == MarkerKind.MARKER_KIND_CANCEL_CHILD) {
+      checkName("The child's runId", marker.getName());
     }
   }
 
@@ -58,6 +62,7 @@ final class Markers {
       }
       case MARKER_KIND_CLOSE_EVENT_AT ->
           EventDeadlines.addDeadline(run, marker.getName(), marker.getValue(), context);
+      case MARKER_KIND_CANCEL_CHILD -> ChildStops.cancelChild(run, marker);
       default -> {
         return recorded;
       }

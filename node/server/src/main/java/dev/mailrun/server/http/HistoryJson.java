@@ -122,6 +122,7 @@ final class HistoryJson {
       throws IOException {
     json.writeStringField("runId", child.getRunId());
     json.writeStringField("workflow", child.getWorkflow());
+    Json.writeEnum(json, "parentClosePolicy", child.getParentClosePolicy(), "PARENT_CLOSE_POLICY_");
     writeDeliveryOutcome(json, child.getResult());
     if (child.hasInput()) {
       Payloads.writePayload(json, "input", child.getInput());

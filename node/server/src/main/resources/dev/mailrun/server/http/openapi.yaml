@@ -1241,10 +1241,11 @@ components:
         retriedStep: {type: string}
         kind:
           type: string
-          enum: [time, random, version, decode_failure, cancellation_check, step_start, reply, close_event_at]
+          enum: [time, random, version, decode_failure, cancellation_check, step_start, reply, close_event_at, cancel_child]
         value: {type: integer}
         runId: {type: string}
         workflow: {type: string}
+        parentClosePolicy: {type: string, enum: [abandon, cancel, terminate]}
         input: {}
         inputBase64: {type: string}
         inputContentType: {type: string}

@@ -50,6 +50,8 @@ final class Idempotency {
   private static boolean isFenced(Command command) {
     return !command.getStart().getParentRunId().isEmpty()
         || !isClientSend(command)
+        || command.getCancel().hasParent()
+        || command.getTerminate().hasParent()
         || command.hasRestore()
         || command.hasCommit()
         || command.hasFailTask();

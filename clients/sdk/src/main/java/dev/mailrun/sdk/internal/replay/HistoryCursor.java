@@ -215,19 +215,11 @@ final class HistoryCursor implements ScopedState {
 
   /** A replay skips the change, so the handler must not be able to catch its failure. */
   void changeLabel(String name, @Nullable String label) {
-    requireLabelSupport();
+    requireVersion4("a label");
     try {
       buffer.changeLabel(name, label);
     } catch (IllegalStateException e) {
       throw crash(e);
-    }
-  }
-
-  void requireLabelSupport() {
-    if (getTask().getStateMachineVersion() <= Limits.MIN_SUPPORTED_VERSION) {
-      throw crash(
-          new IllegalStateException(
-              "labels need state machine version 4; upgrade every node first"));
     }
   }
 
@@ -298,11 +290,11 @@ final class HistoryCursor implements ScopedState {
                 .setUnknownVersion(MarkerRecorder.isVersionMarker(recorded))));
   }
 
-  /** Parks the run if its partition cannot yet record {@code call}, which is new in version 4. */
+  /** Fails the task if its partition cannot yet record {@code call}, which is new in version 4. */
   void requireVersion4(String call) {
     if (getTask().getStateMachineVersion() <= Limits.MIN_SUPPORTED_VERSION) {
       String message = call + " needs state machine version 4; upgrade every node first";
-      throw gate.unwind(createFailure(Failures.create("UpgradeRequired", message), true));
+      throw crash(new IllegalStateException(message));
     }
   }
 

@@ -93,15 +93,16 @@ final class ReplayContext implements WorkflowContext {
 
   @Override
   public <T> Received<T> waitFor(EventKey<T> key) {
-    checkNotReserved(key.name());
-    return new ReceivedEvent<>(decoder, waits.awaitEvent(key.name()), key.type());
+    checkNotReserved(key);
+    RunMessenger.Child<?> child = messenger.findChild(key);
+    return toReceived(child == null ? waits.awaitEvent(key.name()) : child.awaitOutcome(), key);
   }
 
   @Override
   public <T> WaitOutcome<T> waitForAny(
       List<? extends EventKey<? extends T>> keys, WaitOptions options) {
     List<String> names = getNames(keys);
-    WaitEntry wait = waits.await(names, 1, options);
+    WaitEntry wait = new OutcomeWaits(cursor, waits, messenger).await(keys, names, 1, options);
     return wait.getEventsCount() == 0
         ? new TimedOut<>(
             Instant.ofEpochMilli(wait.hasDeadline() ? wait.getDeadline() : wait.getOpenedAt()))
@@ -115,7 +116,8 @@ final class ReplayContext implements WorkflowContext {
       throw new IllegalArgumentException("maxEvents must be at least 1, but is " + maxEvents);
     }
     List<String> names = getNames(keys);
-    WaitEntry wait = waits.await(names, maxEvents, options);
+    WaitEntry wait =
+        new OutcomeWaits(cursor, waits, messenger).await(keys, names, maxEvents, options);
     List<Received<T>> events = new ArrayList<>(wait.getEventsCount());
     for (MailboxEvent event : wait.getEventsList()) {
       events.add(toReceived(event, keys, names));
@@ -337,7 +339,15 @@ final class ReplayContext implements WorkflowContext {
 
   private <T> Received<T> toReceived(
       MailboxEvent event, List<? extends EventKey<? extends T>> keys, List<String> names) {
-    return new ReceivedEvent<T>(decoder, event, keys.get(names.indexOf(event.getName())).type());
+    return toReceived(event, keys.get(names.indexOf(event.getName())));
+  }
+
+  private <T> Received<T> toReceived(MailboxEvent event, EventKey<? extends T> key) {
+    var received = new ReceivedEvent<T>(decoder, event, key.type());
+    RunMessenger.Child<?> child = messenger.findChild(key);
+    return child == null
+        ? received
+        : new OutcomeWaits.ReceivedOutcome<>(child, received, key.type());
   }
 
   /**
@@ -345,11 +355,14 @@ final class ReplayContext implements WorkflowContext {
    * would never return. The handler cannot catch the error, because a recorded wait on such a name
    * still replays.
    */
-  private void checkNotReserved(String name) {
-    if (name.startsWith(Limits.CHILD_EVENT_PREFIX) && cursor.peek() == null) {
+  private void checkNotReserved(EventKey<?> key) {
+    String name = key.name();
+    if (name.startsWith(Limits.CHILD_EVENT_PREFIX)
+        && messenger.findChild(key) == null
+        && cursor.peek() == null) {
       var cause =
           new IllegalArgumentException(
-              "event name \"%s\" is reserved for the outcome of a child; use ChildRun.awaitResult"
+              "event name \"%s\" is reserved for the outcome of a child; use ChildRun.awaitResult or outcomeKey"
                   .formatted(name));
       throw gate.unwind(cursor.createFailure(Failures.captureWithStackTrace(cause), true));
     }
@@ -364,7 +377,7 @@ final class ReplayContext implements WorkflowContext {
       if (names.contains(key.name())) {
         throw new IllegalArgumentException("keys contains \"" + key.name() + "\" twice");
       }
-      checkNotReserved(key.name());
+      checkNotReserved(key);
       names.add(key.name());
     }
     return names;

@@ -1,11 +1,16 @@
 package dev.mailrun.sdk.internal.replay;
 
+import static dev.mailrun.protocol.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
+import static dev.mailrun.protocol.ParentClosePolicy.PARENT_CLOSE_POLICY_CANCEL;
+import static dev.mailrun.protocol.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.ClaimedOutcome;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
@@ -19,9 +24,11 @@ import dev.mailrun.sdk.workflow.ChildFailedException;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.ChildStartException;
+import dev.mailrun.sdk.workflow.ParentClosePolicy;
 import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +56,9 @@ final class RunMessenger implements ScopedState {
   /** Outcomes that were awaited in a scope which began after the start of the child. */
   private final NavigableMap<Integer, Claim> claimsByChildPosition = new TreeMap<>();
 
+  /** By identity, because the keys of two children with one run ID are equal. */
+  private @Nullable IdentityHashMap<EventKey<?>, Child<?>> childrenByKey;
+
   RunMessenger(
       HistoryCursor cursor, WaitRunner waits, ValueConverter values, EventDecoder decoder) {
     this.cursor = cursor;
@@ -68,8 +78,11 @@ final class RunMessenger implements ScopedState {
         HistoryEntry batch = createBatch(starts.subList(requestIndex, starts.size()));
         for (int index = 0; index <= batch.getStartChild().getFollowingCount(); index++) {
           ChildRequest child = requests.get(requestIndex + index);
+          if (child.parentClosePolicy() != ParentClosePolicy.ABANDON) {
+            cursor.requireVersion4("a parent close policy");
+          }
           if (!child.labels().isEmpty()) {
-            cursor.requireLabelSupport();
+            cursor.requireVersion4("a label");
           }
           values.checkTransfer("the input of child \"" + child.runId() + "\"", child.input());
         }
@@ -100,6 +113,12 @@ final class RunMessenger implements ScopedState {
     return StartChildEntry.newBuilder()
         .setRunId(request.runId())
         .setWorkflow(request.workflow())
+        .setParentClosePolicy(
+            switch (request.parentClosePolicy()) {
+              case ABANDON -> PARENT_CLOSE_POLICY_ABANDON;
+              case CANCEL -> PARENT_CLOSE_POLICY_CANCEL;
+              case TERMINATE -> PARENT_CLOSE_POLICY_TERMINATE;
+            })
         .addAllLabels(Names.encodeLabels(request.labels()))
         .setInput(
             values.encode("the child input", input, input == null ? Void.class : Object.class))
@@ -146,6 +165,15 @@ final class RunMessenger implements ScopedState {
     List<R> results = new ArrayList<>(children.size());
     children.forEach(child -> results.add(child.awaitResult()));
     return results;
+  }
+
+  boolean hasOutcomeKeys() {
+    return childrenByKey != null;
+  }
+
+  /** Returns the child whose {@link ChildRun#outcomeKey} is {@code key}, or null. */
+  @Nullable Child<?> findChild(EventKey<?> key) {
+    return childrenByKey == null ? null : childrenByKey.get(key);
   }
 
   long send(String runId, EventKey<?> key, @Nullable Object payload) {
@@ -203,6 +231,9 @@ final class RunMessenger implements ScopedState {
     unclaimedOutcomes.clear();
     unclaimedOutcomes.addAll(scope.getUnclaimedOutcomesList());
     claimsByChildPosition.tailMap(scope.getStartPosition()).clear();
+    if (childrenByKey != null) {
+      childrenByKey.values().removeIf(child -> child.position >= scope.getStartPosition());
+    }
     for (ClaimedOutcome outcome : scope.getClaimedOutcomesList()) {
       int codecVersion =
           outcome.getCodecVersion() != 0
@@ -218,7 +249,7 @@ final class RunMessenger implements ScopedState {
     return code.name().replace("RESULT_CODE_", "").toLowerCase(Locale.ROOT);
   }
 
-  private final class Child<R> implements ChildRun<R> {
+  final class Child<R> implements ChildRun<R> {
     private final String runId;
 
     /** 0 if state machine version 1 started the child. */
@@ -226,6 +257,8 @@ final class RunMessenger implements ScopedState {
 
     private final int position;
     private final TypeToken<R> resultType;
+    private @Nullable EventKey<R> outcomeKey;
+    private @Nullable MailboxEvent outcomeEvent;
     private @Nullable ChildOutcome outcome;
     private EventDecoder.@Nullable Source result;
 
@@ -242,16 +275,67 @@ final class RunMessenger implements ScopedState {
     }
 
     @Override
+    public void cancel() {
+      HistoryEntry.Builder entry =
+          MarkerRecorder.createEntry(MarkerKind.MARKER_KIND_CANCEL_CHILD, runId, 0).toBuilder();
+      entry.getMarkerBuilder().setChildInstanceId(instanceId);
+      new MarkerRecorder(cursor).recordAction(entry.build());
+    }
+
+    @Override
+    public EventKey<R> outcomeKey() {
+      if (outcomeKey == null) {
+        outcomeKey = EventKey.of(getEventName(), resultType);
+      }
+      if (childrenByKey == null) {
+        childrenByKey = new IdentityHashMap<>();
+      }
+      childrenByKey.put(outcomeKey, this);
+      return outcomeKey;
+    }
+
+    @Override
     public R awaitResult() {
+      return decoder.decodeChildResult(awaitResultSource(), resultType);
+    }
+
+    /** Does the same as {@link #awaitResult} for any type. */
+    <U> U awaitResultAs(TypeToken<U> type) {
+      EventDecoder.Source source = awaitResultSource();
+      return type.equals(resultType)
+          ? decoder.decodeChildResult(source, type)
+          : decoder.decodeEvent(source, type, false);
+    }
+
+    /** Returns the event that has brought the outcome. */
+    MailboxEvent awaitOutcome() {
       while (!claimOutcome()) {
         unclaimedOutcomes.add(waits.awaitEvent(getEventName()));
       }
+      return Objects.requireNonNull(outcomeEvent);
+    }
+
+    /**
+     * Takes an event that a wait has read under this child's name. Returns whether it is its own.
+     */
+    boolean offerOutcome(MailboxEvent event) {
+      unclaimedOutcomes.add(event);
+      return !hasClaim() && claimOutcome();
+    }
+
+    /** Returns whether the handler has received the outcome, also in a body that a replay skips. */
+    boolean hasClaim() {
+      return outcome != null || claimsByChildPosition.containsKey(position);
+    }
+
+    private EventDecoder.Source awaitResultSource() {
+      awaitOutcome();
       Objects.requireNonNull(outcome);
       if (outcome.getStatus() != RunStatus.RUN_STATUS_COMPLETED) {
         boolean cancelled = outcome.getStatus() == RunStatus.RUN_STATUS_CANCELLED;
         throw new ChildFailedException(runId, cancelled, outcome.getFailure().getMessage());
       }
-      return decoder.decodeChildResult(Objects.requireNonNull(result), resultType);
+      return Objects.requireNonNull(result);
     }
 
     String getEventName() {
@@ -281,6 +365,7 @@ final class RunMessenger implements ScopedState {
       } catch (InvalidProtocolBufferException e) {
         throw cursor.crash(e);
       }
+      outcomeEvent = event;
       result = decoder.createChildSource(event, outcome.getResult(), codecVersion);
       return true;
     }

@@ -200,6 +200,10 @@ function describeEntry(run, entry) {
         ...item,
         state: entry.outcome ?? 'pending',
         title: ['Start child ', createRunLink(entry.runId)],
+        details: [
+          ['cancel', 'terminate'].includes(entry.parentClosePolicy) &&
+            createElement('p.muted', {}, `When this run closes: ${entry.parentClosePolicy}`),
+        ],
       };
     case 'send_event':
       return {
@@ -223,6 +227,8 @@ function describeMarker(run, {kind, name, value}) {
       };
     case 'close_event_at':
       return {title: ['Refuse ', createName(name), ` from ${formatTime(value)}`]};
+    case 'cancel_child':
+      return {title: ['Cancel child ', createRunLink(name)]};
     default:
       return {title: [`Record ${kind} `, createName(name), ` = ${JSON.stringify(value)}`]};
   }
