@@ -38,9 +38,15 @@ public final class NodeMetrics {
         createTimer("mailrun.timer.lateness", "From a deadline until log time passed it");
     recordLateness =
         createTimer("mailrun.timer.record.lateness", "From a deadline to its history entry");
-    dispatchedTasks = registry.counter("mailrun.tasks.dispatched");
-    lostTasks = registry.counter("mailrun.tasks.lost");
-    cancellationRetries = registry.counter("mailrun.cancellation.retries");
+    dispatchedTasks = createCounter("mailrun.tasks.dispatched", "Tasks given to workers");
+    lostTasks = createCounter("mailrun.tasks.lost", "Tasks taken back from lost workers");
+    cancellationRetries =
+        createCounter(
+            "mailrun.cancellation.retries", "Retries of steps in runs that are being cancelled");
+  }
+
+  private Counter createCounter(String name, String description, String... tags) {
+    return Counter.builder(name).description(description).tags(tags).register(registry);
   }
 
   /** Registers a gauge. The registry must be read on the node's loop. */
@@ -52,7 +58,7 @@ public final class NodeMetrics {
     Counter counter = sendCounters.get(code);
     if (counter == null) {
       String outcome = code.name().substring("RESULT_CODE_".length()).toLowerCase(Locale.ROOT);
-      counter = registry.counter("mailrun.sends", "outcome", outcome);
+      counter = createCounter("mailrun.sends", "Sends by outcome", "outcome", outcome);
       sendCounters.put(code, counter);
     }
     counter.increment();

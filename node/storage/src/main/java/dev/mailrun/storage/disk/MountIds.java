@@ -18,6 +18,7 @@ import java.util.UUID;
 /** Asks Linux which mount and subvolume, of which boot, holds a path. */
 final class MountIds {
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final String PROCESS_ID = UUID.randomUUID().toString();
   private static final int AT_FDCWD = -100;
 
   /** Kernels before 6.8 ignore the flag, and return an ID that a later mount can get again. */
@@ -46,10 +47,15 @@ final class MountIds {
   private MountIds() {}
 
   static long readMountId(Path path) throws IOException {
-    String bootId = Files.readAllLines(BOOT_ID_FILE).getFirst();
+    String bootId = readBootId(BOOT_ID_FILE);
     try (Arena arena = Arena.ofConfined()) {
       return computeMountId(bootId, readStatus(arena, path), Path.of("/sys"));
     }
+  }
+
+  /** If {@code /proc} hides the boot ID, each process counts as a reboot. */
+  static String readBootId(Path file) throws IOException {
+    return Files.exists(file) ? Files.readAllLines(file).getFirst() : PROCESS_ID;
   }
 
   static boolean canRollBackWhileMounted(Path path) throws IOException {

@@ -133,7 +133,8 @@ public final class RocksStateStore implements StateStore {
       RocksDB.loadLibrary();
       Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot extract RocksDB's library to " + directory, e);
+      throw new UncheckedIOException(
+          "cannot extract RocksDB's library to " + directory + ": " + e.getMessage(), e);
     }
   }
 

@@ -19,6 +19,15 @@ class MountIdsTest {
   @TempDir Path sysfs;
 
   @Test
+  void hiddenBootIdIsReplacedByOneOfTheProcess() throws IOException {
+    Path missingFile = Path.of("missing-boot-id");
+
+    assertThat(MountIds.readBootId(missingFile))
+        .isNotBlank()
+        .isEqualTo(MountIds.readBootId(missingFile));
+  }
+
+  @Test
   void directoriesOfOneMountHaveOneId() throws IOException {
     Path child = Files.createDirectory(sysfs.resolve("child"));
 
