@@ -22,6 +22,11 @@ public final class Limits {
   /** The most children that one open history entry starts. */
   public static final int MAX_CHILD_BATCH = 256;
 
+  /** The most keys that one run holds or subscribes to. */
+  public static final int MAX_KEYS_PER_RUN = 1_000;
+
+  public static final int MAX_SUBSCRIBER_COUNT = 10_000;
+
   /** A page, a task or a batch outcome takes no further item once it has reached this size. */
   public static final int PAGE_BYTES = 1 << 20;
 

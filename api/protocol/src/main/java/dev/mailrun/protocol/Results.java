@@ -17,6 +17,7 @@ public final class Results {
 
   /** Returns whether the same command may get another answer if it is submitted again. */
   public static boolean isRetryable(CommandResult result) {
-    return result.getCodeValue() >= ResultCode.RESULT_CODE_NOT_LEADER_VALUE;
+    return result.getCodeValue() >= ResultCode.RESULT_CODE_NOT_LEADER_VALUE
+        && result.getCodeValue() <= ResultCode.RESULT_CODE_UNKNOWN_VALUE;
   }
 }

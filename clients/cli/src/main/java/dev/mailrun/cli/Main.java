@@ -8,6 +8,7 @@ import dev.mailrun.cli.client.DeadLettersCommand;
 import dev.mailrun.cli.client.DescribeCommand;
 import dev.mailrun.cli.client.EventsCommand;
 import dev.mailrun.cli.client.HistoryCommand;
+import dev.mailrun.cli.client.KeyCommand;
 import dev.mailrun.cli.client.ListCommand;
 import dev.mailrun.cli.client.ReplyCommand;
 import dev.mailrun.cli.client.RestoreCommand;
@@ -65,6 +66,7 @@ public final class Main {
           new Subcommand("send", SendCommand.class),
           new Subcommand("reply", ReplyCommand.class),
           new Subcommand("describe", DescribeCommand.class),
+          new Subcommand("key", KeyCommand.class),
           new Subcommand("events", EventsCommand.class),
           new Subcommand("history", HistoryCommand.class),
           new Subcommand("cancel", RunActionCommand.Cancel.class),

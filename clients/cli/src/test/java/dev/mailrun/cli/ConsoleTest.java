@@ -136,6 +136,22 @@ final class ConsoleTest {
   }
 
   @Test
+  void keyViewLeadsToTheHolder() throws Exception {
+    http.startRun(
+        "holder",
+        "script",
+        "{\"operations\":[{\"op\":\"claimKey\",\"key\":\"dhl/7\"},{\"op\":\"wait\",\"name\":\"a\"}]}");
+    http.waitForOpenWait("holder");
+    signIn("#/keys?key=unused");
+
+    browser.waitForText("main", "The key has no holder");
+    browser.typeText("[name=key]", Keys.chord(Keys.CONTROL, "a"), "dhl/7", Keys.ENTER);
+    browser.clickLabel("main", "holder");
+    browser.waitForText(".timeline", "Claim key dhl/7");
+    browser.waitForText(".stack", "dhl/7");
+  }
+
+  @Test
   void searchFiltersAndPages() throws Exception {
     for (int index = 0; index < 60; index++) {
       http.startRun("paged-" + index, "paged", "{}");

@@ -253,6 +253,10 @@ class OperatorInterfaceTest {
     contract.check(http.get("/v1/runs/api/events/1/reply"), 200);
     contract.check(http.send("missing", "a", "r", ""), 404);
     contract.check(http.post("/v1/webhooks/missing", ""), 404);
+    contract.check(http.post("/v1/keys/api/events/scan", "1"), 404);
+    contract.check(http.post("/v1/keys/api/events/scan?buffer=true&referenceId=r", "1"), 202);
+    contract.check(http.post("/v1/keys/api/events/scan?referenceId=r", "1"), 200);
+    contract.check(http.get("/v1/keys/api"), 200);
     http.waitForOpenWait("api");
     for (String path : List.of("", "/events", "/events/1/payload", "/history?export=true")) {
       contract.check(http.get("/v1/runs/api" + path), 200);

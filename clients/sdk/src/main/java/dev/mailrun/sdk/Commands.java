@@ -2,11 +2,13 @@ package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Builds commands from validated arguments, and interprets their results. */
@@ -14,7 +16,7 @@ final class Commands {
   private Commands() {}
 
   static Command.Builder createCommand(String runId) {
-    return Command.newBuilder().setRunId(Names.requireValid("runId", runId));
+    return Command.newBuilder().setRunId(Names.requireValidRunId(runId));
   }
 
   static StartRun.Builder createStart(
@@ -34,11 +36,35 @@ final class Commands {
         .setPayload(Payloads.encodeUnchanged(codec, payload, key.type().getType()));
   }
 
-  static SendResult toSendResult(Command command, CommandResult result) {
+  static Command createKeySend(String key, SendEvent.Builder send, IfUnclaimed ifUnclaimed) {
+    return Keys.createSend(Names.requireValid("key", key), send, ifUnclaimed == IfUnclaimed.BUFFER);
+  }
+
+  private static void requireKnown(Command command, CommandResult result) {
     if (result.getCode() == ResultCode.RESULT_CODE_UNKNOWN) {
       throw new OutcomeUnknownException(
           result.getMessage(), command.hasSend() ? command.getSend().getReferenceId() : null);
     }
+  }
+
+  static KeySendResult toKeySendResult(Command command, CommandResult result) {
+    requireKnown(command, result);
+    String runId = result.getKey().getRunId();
+    return switch (result.getCode()) {
+      case RESULT_CODE_ACCEPTED -> new KeySendResult.Accepted(runId, result.getSequence());
+      case RESULT_CODE_QUEUED -> new KeySendResult.Queued(result.getKey().getSubscriberCount());
+      case RESULT_CODE_DUPLICATE ->
+          new KeySendResult.Duplicate(
+              Optional.of(runId).filter(id -> !id.isEmpty()),
+              result.getSequence(),
+              result.getConflict());
+      default ->
+          new KeySendResult.Refused(ErrorCode.fromProto(result.getCode()), result.getMessage());
+    };
+  }
+
+  static SendResult toSendResult(Command command, CommandResult result) {
+    requireKnown(command, result);
     return switch (result.getCode()) {
       case RESULT_CODE_ACCEPTED -> new SendResult.Accepted(result.getSequence());
       case RESULT_CODE_DUPLICATE ->

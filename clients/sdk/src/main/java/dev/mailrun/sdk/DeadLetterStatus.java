@@ -17,6 +17,7 @@ import java.util.OptionalLong;
  * @param acknowledged whether an operator acknowledged the event, or another run accepted it
  * @param resentToRunId the target of a re-send that is pending or accepted
  * @param resentSequence the event's sequence in that run, once it is accepted
+ * @param refusedByRunId for a dead letter of a key, the open run that refused the event
  */
 public record DeadLetterStatus(
     Cause cause,
@@ -25,10 +26,31 @@ public record DeadLetterStatus(
     List<String> completedSteps,
     boolean acknowledged,
     Optional<String> resentToRunId,
-    OptionalLong resentSequence) {
+    OptionalLong resentSequence,
+    Optional<String> refusedByRunId) {
+  /** Describes a dead letter of a run. */
+  public DeadLetterStatus(
+      Cause cause,
+      Optional<String> decodeError,
+      long completedStepCount,
+      List<String> completedSteps,
+      boolean acknowledged,
+      Optional<String> resentToRunId,
+      OptionalLong resentSequence) {
+    this(
+        cause,
+        decodeError,
+        completedStepCount,
+        completedSteps,
+        acknowledged,
+        resentToRunId,
+        resentSequence,
+        Optional.empty());
+  }
+
   /** Except for {@link #UNREAD}, a handler may have received the event and acted on it. */
   public enum Cause {
-    /** The run closed before a handler received the event. */
+    /** The run closed before a handler received the event, or no run of a key stored it. */
     UNREAD,
     /** The handler failed to decode the payload. */
     UNDECODABLE,
@@ -60,6 +82,7 @@ public record DeadLetterStatus(
             Optional.of(detail.getResentToRunId()).filter(runId -> !runId.isEmpty()),
             detail.getResentSequence() == 0
                 ? OptionalLong.empty()
-                : OptionalLong.of(detail.getResentSequence())));
+                : OptionalLong.of(detail.getResentSequence()),
+            Optional.of(detail.getRefusedByRunId()).filter(runId -> !runId.isEmpty())));
   }
 }

@@ -26,7 +26,9 @@ public enum ErrorCode {
   OVERLOADED,
   /** No leader could be reached before the request timeout. */
   UNAVAILABLE,
-  DISK_FULL;
+  DISK_FULL,
+  /** The key has neither a holder nor a subscriber. */
+  KEY_NOT_FOUND;
 
   /** Returns whether the cause is temporary, so that the same request may succeed later. */
   public boolean isRetryable() {

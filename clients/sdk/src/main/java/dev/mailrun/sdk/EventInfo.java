@@ -10,6 +10,7 @@ import java.util.Optional;
  *
  * @param payload empty in listings, and once the history retention has removed it
  * @param deadLetter present if the state is {@link State#DEAD_LETTER}
+ * @param key present if the event was sent to a key
  */
 public record EventInfo(
     long sequence,
@@ -18,7 +19,20 @@ public record EventInfo(
     Instant acceptedAt,
     State state,
     Optional<EncodedValue> payload,
-    Optional<DeadLetterStatus> deadLetter) {
+    Optional<DeadLetterStatus> deadLetter,
+    Optional<String> key) {
+
+  /** Describes an event that was sent by run ID. */
+  public EventInfo(
+      long sequence,
+      String name,
+      String referenceId,
+      Instant acceptedAt,
+      State state,
+      Optional<EncodedValue> payload,
+      Optional<DeadLetterStatus> deadLetter) {
+    this(sequence, name, referenceId, acceptedAt, state, payload, deadLetter, Optional.empty());
+  }
 
   /** What has happened to an event. */
   public enum State {
@@ -46,7 +60,8 @@ public record EventInfo(
         Instant.ofEpochMilli(event.getAcceptedAt()),
         state,
         EncodedValue.fromProto(event.hasPayload(), event.getPayload()),
-        DeadLetterStatus.fromProto(event));
+        DeadLetterStatus.fromProto(event),
+        Optional.of(event.getKey()).filter(key -> !key.isEmpty()));
   }
 
   static List<EventInfo> fromProtos(List<MailboxEvent> events) {

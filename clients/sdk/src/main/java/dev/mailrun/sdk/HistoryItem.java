@@ -1,6 +1,7 @@
 package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.StepEntry;
@@ -105,6 +106,12 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
   /** The handler sent an event to another run. */
   public record EventSend(String runId, String name) implements Operation {}
 
+  /** The handler sent an event to a key. */
+  public record KeySend(String key, String name) implements Operation {}
+
+  /** The handler used a key. {@code operation} is "claim", "subscribe" or "release". */
+  public record KeyChange(String operation, String key) implements Operation {}
+
   private static Operation convertMarker(MarkerEntry marker) {
     String kind = marker.getKind().name().replace("MARKER_KIND_", "").toLowerCase(Locale.ROOT);
     if (!marker.hasScope()) {
@@ -132,7 +139,12 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
           case START_CHILD ->
               new ChildStart(entry.getStartChild().getRunId(), entry.getStartChild().getWorkflow());
           case SEND_EVENT ->
-              new EventSend(entry.getSendEvent().getRunId(), entry.getSendEvent().getName());
+              entry.getSendEvent().getKey().isEmpty()
+                  ? new EventSend(entry.getSendEvent().getRunId(), entry.getSendEvent().getName())
+                  : new KeySend(entry.getSendEvent().getKey(), entry.getSendEvent().getName());
+          case KEY ->
+              new KeyChange(
+                  Keys.formatOperation(entry.getKey().getOperation()), entry.getKey().getKey());
           case BLOCK, KIND_NOT_SET ->
               throw new IllegalStateException("The history has an entry that needs a newer SDK");
         };

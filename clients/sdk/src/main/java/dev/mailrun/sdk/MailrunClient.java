@@ -1,6 +1,7 @@
 package dev.mailrun.sdk;
 
 import static dev.mailrun.sdk.Commands.createCommand;
+import static dev.mailrun.sdk.Commands.createKeySend;
 import static dev.mailrun.sdk.Commands.createSend;
 import static dev.mailrun.sdk.Commands.createStart;
 
@@ -196,6 +197,50 @@ public final class MailrunClient implements AutoCloseable {
       String runId, long sequence, TypeToken<R> replyType, Duration timeout) {
     return Reply.fromProto(
         reader.awaitReply(runId, sequence, RunReader.toWaitMillis(timeout)), replyType, codec);
+  }
+
+  /**
+   * Sends an event to the run that holds {@code key}, or queues it for the key's subscribers. The
+   * reference ID is unique within the key, also after the key has passed to another run.
+   *
+   * @throws OutcomeUnknownException if the event may be stored; repeat the call with the same
+   *     {@code referenceId}
+   */
+  public <T> KeySendResult sendToKey(
+      String key,
+      EventKey<T> event,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      IfUnclaimed ifUnclaimed) {
+    Command command =
+        createKeySend(key, createSend(codec, event, payload, referenceId), ifUnclaimed);
+    return Commands.toKeySendResult(command, checkConflict(execute(command)));
+  }
+
+  /** Sends an event to a key with {@link IfUnclaimed#REFUSE}. */
+  public <T> KeySendResult sendToKey(
+      String key, EventKey<T> event, @Nullable T payload, ReferenceId referenceId) {
+    return sendToKey(key, event, payload, referenceId, IfUnclaimed.REFUSE);
+  }
+
+  /**
+   * Sends to a key without blocking. Sends to one key keep their order, as in {@link #sendAsync}.
+   */
+  public <T> CompletableFuture<KeySendResult> sendToKeyAsync(
+      String key,
+      EventKey<T> event,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      IfUnclaimed ifUnclaimed) {
+    Command command =
+        createKeySend(key, createSend(codec, event, payload, referenceId), ifUnclaimed);
+    return executeAsync(
+        command, result -> Commands.toKeySendResult(command, checkConflict(result)));
+  }
+
+  /** Returns the state of a key, or nothing if it has no holder, subscriber or queued event. */
+  public Optional<KeyInfo> describeKey(String key) {
+    return reader.describeKey(key);
   }
 
   /** Closes the mailbox and asks the handler to stop. The handler may run compensation steps. */

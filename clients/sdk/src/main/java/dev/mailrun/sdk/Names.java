@@ -1,5 +1,6 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.Limits;
 import java.util.List;
@@ -8,6 +9,12 @@ import java.util.Map;
 /** Validates IDs and names before they are encoded. It is public for the SDK's other packages. */
 public final class Names {
   private Names() {}
+
+  /** Like {@link #requireValid}, but also accepts the ID under which a key has its dead letters. */
+  static String requireValidRunId(String runId) {
+    requireValid("runId", Keys.removePrefix(runId));
+    return runId;
+  }
 
   /**
    * Returns {@code value} if it is 1 to 512 bytes of UTF-8. An unpaired surrogate is rejected

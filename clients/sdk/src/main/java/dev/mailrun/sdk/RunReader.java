@@ -7,6 +7,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.GetEvent;
 import dev.mailrun.protocol.GetReply;
+import dev.mailrun.protocol.KeyDescription;
+import dev.mailrun.protocol.KeyMember;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.ListEvents;
@@ -54,6 +57,28 @@ final class RunReader {
     return result.getCode() == ResultCode.RESULT_CODE_RUN_NOT_FOUND
         ? Optional.empty()
         : Optional.of(RunInfo.fromProto(requireOk(result).getRun()));
+  }
+
+  Optional<KeyInfo> describeKey(String key) {
+    KeyDescription description =
+        requireOk(execute(Keys.createDescribe(Names.requireValid("key", key)).toBuilder()))
+            .getKey();
+    KeyMember last = description.getLastHolder();
+    Optional<String> holder = Optional.empty();
+    if (description.hasLastHolder()) {
+      QueryResult run =
+          execute(createQuery(last.getRunId()).setDescribe(DescribeRun.getDefaultInstance()));
+      if (run.getCode() != ResultCode.RESULT_CODE_RUN_NOT_FOUND
+          && Keys.isHolder(last, requireOk(run).getRun())) {
+        holder = Optional.of(last.getRunId());
+      }
+    }
+    return holder.isEmpty()
+            && description.getSubscriberCount() == 0
+            && description.getQueuedCount() == 0
+        ? Optional.empty()
+        : Optional.of(
+            new KeyInfo(holder, description.getSubscriberCount(), description.getQueuedCount()));
   }
 
   RunInfo awaitClose(String runId, Duration timeout) throws InterruptedException, TimeoutException {
@@ -232,7 +257,7 @@ final class RunReader {
   }
 
   private static Query.Builder createQuery(String runId) {
-    return Query.newBuilder().setRunId(Names.requireValid("runId", runId));
+    return Query.newBuilder().setRunId(Names.requireValidRunId(runId));
   }
 
   private static void requireSameHistory(RunDescription first, RunDescription current) {

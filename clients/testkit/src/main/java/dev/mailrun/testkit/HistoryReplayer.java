@@ -1,6 +1,7 @@
 package dev.mailrun.testkit;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
@@ -156,6 +157,7 @@ public final class HistoryReplayer {
     HistoryEntry.Builder entry = openEntry.toBuilder();
     switch (openEntry.getKindCase()) {
       case START_CHILD -> entry.getStartChildBuilder().setResult(RESULT_CODE_STARTED);
+      case KEY -> entry.getKeyBuilder().setResult(RESULT_CODE_OK);
       case SEND_EVENT -> entry.getSendEventBuilder().setResult(RESULT_CODE_ACCEPTED);
       default ->
           entry

@@ -8,6 +8,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ExpireWait;
+import dev.mailrun.protocol.KeyRouting;
 import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -43,12 +44,27 @@ final class LocalNode implements RequestSession {
   }
 
   private CommandResult applyCommand(Command command) {
+    if (command.getSend().hasKey()) {
+      return sendToKey(command);
+    }
     CommandResult result = partition.apply(command);
     while (command.hasResendDeadLetter() && result.getCode() == RESULT_CODE_OK) {
       deliverMessage(command.getRunId());
       result = partition.apply(command);
     }
     return result;
+  }
+
+  private CommandResult sendToKey(Command send) {
+    Command attempt = send;
+    while (true) {
+      CommandResult result = partition.apply(attempt);
+      Command next = KeyRouting.findNextAttempt(attempt, result);
+      if (next == null) {
+        return KeyRouting.addRunId(attempt, result);
+      }
+      attempt = next;
+    }
   }
 
   @Override
@@ -150,6 +166,7 @@ final class LocalNode implements RequestSession {
     switch (work.index()) {
       case TIMERS -> partition.apply(command.setExpire(ExpireWait.getDefaultInstance()).build());
       case RETENTION -> partition.apply(command.setPurge(PurgeRun.getDefaultInstance()).build());
+      case KEYS -> partition.serveKey(work.runId());
       case OUTBOX -> deliverMessage(work.runId());
       default -> {
         if (worker.canExecute(partition.getWorkflow(work.runId()))) {
@@ -165,7 +182,12 @@ final class LocalNode implements RequestSession {
     Delivery delivery = partition.getNextDelivery(senderId);
     Query lookup = delivery.lookup();
     if (lookup != null) {
-      partition.apply(delivery.createBinding(senderId, partition.query(lookup).getReceiver()));
+      QueryResult found = partition.query(lookup);
+      if (found.hasReceiver()) {
+        partition.apply(delivery.createBinding(senderId, found.getReceiver()));
+      } else {
+        partition.schedule(Table.OUTBOX, senderId, partition.getTime());
+      }
       return;
     }
     Command message = delivery.command();

@@ -9,6 +9,8 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
+import dev.mailrun.engine.key.KeyDelivery;
+import dev.mailrun.engine.key.KeyFanOut;
 import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.engine.store.SortedMapStore;
@@ -19,6 +21,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyReceipt;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -127,6 +130,18 @@ final class LocalPartition {
   /** Returns the first message of an outbox that is not empty. */
   Delivery getNextDelivery(String runId) {
     return callPinned(runId, run -> requireNonNull(engine.getNextDelivery(run)));
+  }
+
+  /** Makes the next deliveries of a key, or else does its maintenance. */
+  void serveKey(String recordId) {
+    List<KeyDelivery> deliveries =
+        callPinned(
+            recordId, key -> KeyFanOut.listFirstDeliveries(requireNonNull(key.getRun()), time));
+    List<KeyReceipt> receipts =
+        deliveries.stream()
+            .map(delivery -> requireNonNull(delivery.createReceipt(apply(delivery.command()))))
+            .toList();
+    apply(KeyDelivery.createMaintenance(recordId, receipts));
   }
 
   RunHistory readHistory(String runId) {

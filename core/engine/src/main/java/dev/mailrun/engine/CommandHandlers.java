@@ -1,7 +1,6 @@
 package dev.mailrun.engine;
 
 import static dev.mailrun.engine.command.Checks.check;
-import static dev.mailrun.engine.command.Checks.checkName;
 import static dev.mailrun.engine.command.Checks.checkSize;
 
 import dev.mailrun.engine.command.Checks;
@@ -9,11 +8,14 @@ import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.UnknownCommandHandler;
 import dev.mailrun.engine.deadletter.AcknowledgeHandler;
 import dev.mailrun.engine.deadletter.ResendHandler;
+import dev.mailrun.engine.key.ClaimKeyHandler;
+import dev.mailrun.engine.key.MaintainKeyHandler;
 import dev.mailrun.engine.lifecycle.CancelHandler;
 import dev.mailrun.engine.lifecycle.TerminateHandler;
 import dev.mailrun.engine.outbox.CompleteDeliveryHandler;
 import dev.mailrun.engine.restore.RestoreHandler;
 import dev.mailrun.engine.retention.PurgeHandler;
+import dev.mailrun.engine.send.DeliverKeyEventsHandler;
 import dev.mailrun.engine.send.SendHandler;
 import dev.mailrun.engine.start.StartHandler;
 import dev.mailrun.engine.task.CommitHandler;
@@ -53,6 +55,9 @@ public final class CommandHandlers {
       case PURGE -> new PurgeHandler();
       case COMPLETE_DELIVERY -> new CompleteDeliveryHandler();
       case RESTORE -> new RestoreHandler();
+      case CLAIM_KEY -> new ClaimKeyHandler();
+      case DELIVER_KEY_EVENTS -> new DeliverKeyEventsHandler();
+      case MAINTAIN_KEY -> new MaintainKeyHandler();
       case KIND_NOT_SET -> new UnknownCommandHandler();
     };
   }
@@ -75,7 +80,7 @@ public final class CommandHandlers {
   /** Returns the refusal of {@code command}, or null if it is valid. */
   public static @Nullable CommandResult validateCommand(Command command) {
     try {
-      checkName("runId", command.getRunId());
+      Checks.checkRunId(command.getRunId());
       check(
           command.getSenderSlot() >= 0 && command.getSenderSlot() < Slots.COUNT,
           "senderSlot is not a slot");

@@ -15,6 +15,7 @@ public final class Policies {
         .setRunRetentionMs(configured.getRunRetentionMs())
         .setHistoryRetentionMs(configured.getHistoryRetentionMs())
         .setRunQuotaBytes(configured.getRunQuotaBytes())
+        .setKeyBufferTimeoutMs(configured.getKeyBufferTimeoutMs())
         .build();
   }
 
@@ -27,6 +28,9 @@ public final class Policies {
         .setRunRetentionMs(settings.getRunRetentionMs())
         .setHistoryRetentionMs(settings.getHistoryRetentionMs())
         .setRunQuotaBytes(settings.getRunQuotaBytes())
+        .setKeyBufferTimeoutMs(
+            (map.getSettings().getRunRetentionMs() == 0 ? settings : map.getSettings())
+                .getKeyBufferTimeoutMs())
         .setSettingsRevision(settings.getRevision())
         .setTimeoutsHeld(settings.getTimeoutsHeld())
         .setAwaitingRestore(settings.getAwaitingRestore())

@@ -9,6 +9,8 @@ import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.query.DescribeHandler;
+import dev.mailrun.engine.query.DescribeKeyHandler;
+import dev.mailrun.engine.query.FindKeyRoutesHandler;
 import dev.mailrun.engine.query.FindReceiverHandler;
 import dev.mailrun.engine.query.GetEventHandler;
 import dev.mailrun.engine.query.GetReplyHandler;
@@ -18,6 +20,7 @@ import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.engine.query.ListingHandler;
 import dev.mailrun.engine.query.QueryHandler;
 import dev.mailrun.engine.query.ReadHistoryHandler;
+import dev.mailrun.engine.query.ReadKeyReferencesHandler;
 import dev.mailrun.engine.query.RunQueryHandler;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
@@ -45,6 +48,9 @@ public final class QueryHandlers {
       case LIST_RUNS, SEARCH_RUNS -> new ListRunsHandler();
       case LIST_DEAD_LETTERS -> new ListDeadLettersHandler();
       case FIND_RECEIVER -> new FindReceiverHandler();
+      case READ_KEY_REFERENCES -> new ReadKeyReferencesHandler();
+      case FIND_KEY_ROUTES -> new FindKeyRoutesHandler();
+      case DESCRIBE_KEY -> new DescribeKeyHandler();
       case KIND_NOT_SET -> null;
     };
   }
@@ -94,7 +100,7 @@ public final class QueryHandlers {
           Results.create(
               RESULT_CODE_INVALID_ARGUMENT, query.getKindCase() + " is not a query of one run"));
     }
-    if (run == null) {
+    if (run == null || (run.isKey() && !handler.appliesToKeys())) {
       return handler.answerForAbsentRun(query, context);
     }
     QueryResult.Builder result = QueryResult.newBuilder().setCode(RESULT_CODE_OK);

@@ -2,6 +2,7 @@ package dev.mailrun.engine;
 
 import dev.mailrun.engine.deadletter.DeadLetterIndex;
 import dev.mailrun.engine.index.IndexSchema;
+import dev.mailrun.engine.key.KeyIndex;
 import dev.mailrun.engine.label.LabelIndex;
 import dev.mailrun.engine.outbox.OutboxIndex;
 import dev.mailrun.engine.retention.RetentionIndex;
@@ -17,6 +18,7 @@ final class RunIndexes {
           DispatchIndex.PARKED,
           new OutboxIndex(),
           new RetentionIndex(),
+          new KeyIndex(),
           new DeadLetterIndex(),
           new LabelIndex());
 

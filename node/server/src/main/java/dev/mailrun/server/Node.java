@@ -327,7 +327,7 @@ public final class Node {
         && !configured.equals(Policies.toInitialSettings(PartitionEngine.DEFAULT_POLICY))) {
       LoggerFactory.getLogger(Node.class)
           .warn(
-              "The cluster's settings override this node's run-retention, history-retention and run-quota; see 'mailrun cluster settings'");
+              "The cluster's settings override this node's run-retention, history-retention, run-quota and key-buffer-timeout; see 'mailrun cluster settings'");
     }
     policy = next;
   }

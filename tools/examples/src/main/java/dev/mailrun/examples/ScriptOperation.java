@@ -11,10 +11,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.IfUnclaimed;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ParentClosePolicy;
 import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "wait", value = ScriptOperation.Wait.class),
   @JsonSubTypes.Type(name = "setLabel", value = ScriptOperation.SetLabel.class),
   @JsonSubTypes.Type(name = "closeEventAt", value = ScriptOperation.CloseEventAt.class),
+  @JsonSubTypes.Type(name = "claimKey", value = ScriptOperation.ClaimKey.class),
+  @JsonSubTypes.Type(name = "subscribe", value = ScriptOperation.Subscribe.class),
+  @JsonSubTypes.Type(name = "releaseKey", value = ScriptOperation.ReleaseKey.class),
+  @JsonSubTypes.Type(name = "sendToKey", value = ScriptOperation.SendToKey.class),
   @JsonSubTypes.Type(name = "step", value = ScriptOperation.Step.class),
   @JsonSubTypes.Type(name = "startChild", value = ScriptOperation.StartChild.class),
 })
@@ -99,6 +105,51 @@ public sealed interface ScriptOperation {
     public ObjectNode execute(WorkflowContext context) {
       context.closeEventAt(EventKey.of(name, byte[].class), Instant.ofEpochMilli(time));
       return createResult();
+    }
+  }
+
+  /** Calls {@link WorkflowContext#claimKey}. */
+  record ClaimKey(String key) implements ScriptOperation {
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      context.claimKey(key);
+      return createResult();
+    }
+  }
+
+  /** Calls {@link WorkflowContext#subscribe}. */
+  record Subscribe(String key) implements ScriptOperation {
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      context.subscribe(key);
+      return createResult();
+    }
+  }
+
+  /** Calls {@link WorkflowContext#releaseKey}. */
+  record ReleaseKey(String key) implements ScriptOperation {
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      context.releaseKey(key);
+      return createResult();
+    }
+  }
+
+  /** Sends {@code payload} to a key. The result has the code of a refusal. */
+  record SendToKey(String key, String name, JsonNode payload, @Nullable Boolean buffer)
+      implements ScriptOperation {
+    @Override
+    public ObjectNode execute(WorkflowContext context) {
+      try {
+        context.sendToKey(
+            key,
+            EventKey.of(name, JsonNode.class),
+            payload,
+            Boolean.TRUE.equals(buffer) ? IfUnclaimed.BUFFER : IfUnclaimed.REFUSE);
+        return createResult();
+      } catch (SendRefusedException e) {
+        return createResult().put("refusal", e.code());
+      }
     }
   }
 

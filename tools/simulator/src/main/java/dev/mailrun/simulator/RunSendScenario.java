@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -22,6 +23,7 @@ import dev.mailrun.simulator.workload.Operator;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -104,7 +106,12 @@ final class RunSendScenario {
   }
 
   private MessageLite loseAnswers(MessageLite message) {
-    if (!losesAnswers || !(message instanceof NodeFrame)) {
+    return losesAnswers ? loseAnswers(message, result -> result.getLogPosition() != 0) : message;
+  }
+
+  /** Replaces the selected results in a frame of a node by UNKNOWN. */
+  static MessageLite loseAnswers(MessageLite message, Predicate<CommandResult> isLost) {
+    if (!(message instanceof NodeFrame)) {
       return message;
     }
     NodeFrame.Builder changed;
@@ -115,7 +122,7 @@ final class RunSendScenario {
       throw new IllegalStateException("a node has sent a malformed NodeFrame", e);
     }
     for (Response.Builder response : changed.getResponsesBuilderList()) {
-      if (response.getResult().getLogPosition() != 0) {
+      if (isLost.test(response.getResult())) {
         response.setResult(Results.create(ResultCode.RESULT_CODE_UNKNOWN, "The answer was lost"));
       }
     }

@@ -2,6 +2,7 @@ package dev.mailrun.simulator;
 
 import dev.mailrun.simulator.cluster.ClusterShape;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -57,6 +58,9 @@ enum Scenario {
   PURGED_RECEIVER(PurgedReceiverScenario::run, IdReuseScenario::drawShape),
   RUN_SENDS(RunSendScenario::run, RunSendScenario::drawShape),
   SEND_ACROSS_BACKUP(SendAcrossBackupScenario::run),
+  KEYS(KeyScenarios::runWithFaults, KeyScenarios::drawShape),
+  KEY_RESTORE(KeyScenarios::runWithRestore, KeyScenarios::drawShape),
+  KEY_EXPIRY(KeyScenarios::runUntilExpiry, KeyScenarios::drawExpiryShape),
   PARKED_RETRY(DispatchScenarios::retryParkedRuns, ClusterShape::drawMedium),
   STEP_CONNECTIVITY(StepScenario::runWithConnectivityFaults, ClusterShape::drawAnySize),
   BUSY_CANARY(DispatchScenarios::waitForBusyCanary),
@@ -107,6 +111,7 @@ enum Scenario {
                   .filter(scenario -> scenario != ENDED_LAG)
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
                   .filter(scenario -> scenario != CHILD_POLICIES)
+                  .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(
                       scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)

@@ -40,6 +40,9 @@ class SimulationTest {
     runSeeds(_ -> Scenario.REPLIES, 24);
     runSeeds(_ -> Scenario.EVENT_DEADLINES, 12);
     runSeeds(_ -> Scenario.CHILD_POLICIES, 12);
+    runSeeds(_ -> Scenario.KEYS, 32);
+    runSeeds(_ -> Scenario.KEY_RESTORE, 12);
+    runSeeds(_ -> Scenario.KEY_EXPIRY, 4);
     runSeeds(_ -> Scenario.RESTORED_VERSIONS, 72);
     runSeeds(_ -> Scenario.SEND_ACROSS_BACKUP, 12);
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);

@@ -26,6 +26,8 @@ public enum Table {
   DEAD_LETTERS(10),
   /** The applied position and configuration of each local replica. It is never in a snapshot. */
   REPLICAS(11),
+  /** Keys by the time of their next delivery or expiry. */
+  KEYS(20),
   /** Runs by label, and then as in {@link #LISTING}. */
   LABELS(22);
 

@@ -8,13 +8,24 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code mailrun cluster settings}. */
-@Command(name = "settings", description = "Show or change the retention periods and the quota.")
+@Command(
+    name = "settings",
+    description = "Show or change the retention periods, the quota and the key buffer timeout.")
 final class ClusterSettingsCommand extends ClientCommand {
   static final ApiRequest CHANGE = ApiRequest.of("POST", "v1", "cluster", "settings");
 
   @Mixin private SettingsOptions options = new SettingsOptions();
+
+  @Option(
+      names = "--key-buffer-timeout",
+      paramLabel = "DURATION",
+      description = "When an event that was buffered at a key becomes a dead letter.")
+  void setKeyBufferTimeout(Duration timeout) {
+    options.values.put("keyBufferTimeoutMs", timeout.toMillis());
+  }
 
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
@@ -34,6 +45,9 @@ final class ClusterSettingsCommand extends ClientCommand {
         .add("Run retention", row -> formatMillis(row.path("runRetentionMs")))
         .add("History retention", row -> formatMillis(row.path("historyRetentionMs")))
         .add("Run quota", row -> Units.formatSize(row.path("runQuotaBytes").asLong()))
+        .add(
+            "Key buffer timeout",
+            row -> row.has("keyBufferTimeoutMs") ? formatMillis(row.get("keyBufferTimeoutMs")) : "")
         .printRecord(output, settings);
   }
 

@@ -38,7 +38,12 @@ public final class DeadLettersCommand {
           .addField("NAME", "name")
           .addTime("ACCEPTED", "acceptedAt")
           .addField("REFERENCE ID", "referenceId")
-          .addField("CAUSE", "cause")
+          .add(
+              "CAUSE",
+              letter ->
+                  letter.has("refusedByRunId")
+                      ? "refused by " + letter.get("refusedByRunId").asText()
+                      : letter.path("cause").asText())
           .add("COMPLETED STEPS", ListLetters::formatCompletedSteps)
           .printRows(output, answer.path("deadLetters"));
       PageReader.printContinuation(answer, output);

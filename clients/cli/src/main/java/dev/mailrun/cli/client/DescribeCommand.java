@@ -40,6 +40,7 @@ public final class DescribeCommand extends ClientCommand {
         .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
         .add("Timeouts", DescribeCommand::formatHolds)
         .add("Events", DescribeCommand::formatEventCounts)
+        .add("Keys", DescribeCommand::formatKeys)
         .add("Input", run -> formatJson(run, "input"))
         .add("Status value", run -> formatJson(run, "statusValue"))
         .add("Loops", DescribeCommand::formatLoops)
@@ -88,6 +89,15 @@ public final class DescribeCommand extends ClientCommand {
       return "held for this run" + (clusterHeld ? " and for the cluster" : "");
     }
     return clusterHeld ? "held for the cluster" : "";
+  }
+
+  private static String formatKeys(JsonNode run) {
+    var keys = new StringJoiner(", ");
+    for (JsonNode key : run.path("keys")) {
+      keys.add(
+          key.path("key").asText() + (key.path("subscription").asBoolean() ? " (subscribed)" : ""));
+    }
+    return keys.toString();
   }
 
   private static String formatLoops(JsonNode run) {

@@ -70,7 +70,13 @@ public final class HistoryCommand extends ClientCommand {
       case "loop" -> DescribeCommand.formatIteration(entry);
       case "marker" -> entry.path("kind").asText() + " " + entry.path("name").asText();
       case "start_child" -> formatChild(entry);
-      case "send_event" -> entry.path("name").asText() + " to " + entry.path("runId").asText();
+      case "send_event" ->
+          entry.path("name").asText()
+              + " to "
+              + (entry.has("key")
+                  ? "key " + entry.get("key").asText()
+                  : entry.path("runId").asText());
+      case "key" -> entry.path("operation").asText() + " " + entry.path("key").asText();
       default -> entry.path("name").asText();
     };
   }

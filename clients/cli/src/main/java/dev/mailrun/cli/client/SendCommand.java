@@ -14,11 +14,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mailrun send}. */
-@Command(description = "Send an event to a run.")
+@Command(description = "Send an event to a run or a key.")
 public final class SendCommand extends ClientCommand {
   private static final String JSON_TYPE = "application/json";
 
-  @Parameters(index = "0", paramLabel = "RUN_ID")
+  @Parameters(index = "0", paramLabel = "RUN_ID", description = "With --key: the key.")
   private String runId = "";
 
   @Parameters(index = "1", paramLabel = "EVENT")
@@ -54,17 +54,27 @@ public final class SendCommand extends ClientCommand {
       description = "Wait up to this long, at most 5m, for the handler's reply.")
   private @Nullable Duration replyWait;
 
+  @Option(names = "--key", description = "Send to the holder or the subscribers of a key.")
+  private boolean isKey;
+
+  @Option(names = "--buffer", description = "With --key: queue the event if no run has the key.")
+  private boolean buffer;
+
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    if (isKey ? startWorkflow != null : buffer) {
+      throw new IllegalArgumentException("--buffer needs --key, and --start-workflow excludes it");
+    }
     byte[] payload = PayloadSource.readPayload(text, file);
     if (contentType.equals(JSON_TYPE)) {
       PayloadSource.checkJson(payload, "The payload", ". For other data, set --content-type.");
     }
     ApiRequest request =
-        ApiRequest.of("POST", "v1", "runs", runId, "events", name)
+        ApiRequest.of("POST", "v1", isKey ? "keys" : "runs", runId, "events", name)
             .withParameter("referenceId", referenceId)
             .withParameter("startWorkflow", startWorkflow)
             .withWait("replyWaitMs", replyWait)
+            .withParameter("buffer", buffer ? "true" : null)
             .withBody(contentType, payload);
     try {
       return ((ObjectNode) client.call(request)).put("referenceId", referenceId);
@@ -90,9 +100,18 @@ public final class SendCommand extends ClientCommand {
   }
 
   static String formatOutcome(JsonNode answer) {
-    long sequence = answer.path("sequence").asLong();
+    String event =
+        "event "
+            + answer.path("sequence").asLong()
+            + (answer.has("runId") ? " of run " + answer.get("runId").asText() : "");
     if (answer.path("outcome").asText().equals("accepted")) {
-      return "Accepted as event " + sequence;
+      return "Accepted as " + event;
+    }
+    if (answer.path("outcome").asText().equals("queued")) {
+      int subscriberCount = answer.path("subscriberCount").asInt();
+      return subscriberCount == 0
+          ? "Queued for the next run that has the key"
+          : "Queued for " + subscriberCount + " subscribers";
     }
     String remark = "";
     if (answer.path("conflict").asBoolean()) {
@@ -100,7 +119,9 @@ public final class SendCommand extends ClientCommand {
     } else if (answer.path("conflictUnknown").asBoolean()) {
       remark = ", whose payload can no longer be compared and stands";
     }
-    return "Duplicate of event %d%s; the run is %s"
-        .formatted(sequence, remark, answer.path("runStatus").asText());
+    return "Duplicate of "
+        + (answer.has("sequence") ? event : "an event that the key has queued")
+        + remark
+        + (answer.has("runStatus") ? "; the run is " + answer.get("runStatus").asText() : "");
   }
 }

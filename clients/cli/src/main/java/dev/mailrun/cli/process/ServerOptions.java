@@ -76,6 +76,12 @@ final class ServerOptions {
   private long runQuotaBytes = POLICY.getRunQuotaBytes();
 
   @Option(
+      names = "--key-buffer-timeout",
+      paramLabel = "DURATION",
+      description = "When an event that was buffered at a key becomes a dead letter. Default: 24h.")
+  private @Nullable Duration keyBufferTimeout;
+
+  @Option(
       names = "--node-timeout",
       paramLabel = "DURATION",
       description = "How long a node may be silent before it counts as dead.")
@@ -146,6 +152,9 @@ final class ServerOptions {
       throw new IllegalArgumentException(
           "--run-retention, --history-retention and --run-quota must be positive");
     }
+    if (keyBufferTimeout != null && keyBufferTimeout.toMillis() == 0) {
+      throw new IllegalArgumentException("--key-buffer-timeout must be at least 1 ms");
+    }
     if (runRetention.toMillis() < Limits.MIN_RUN_RETENTION_MILLIS) {
       throw new IllegalArgumentException(
           "--run-retention must be at least %d ms, or a delayed request could reach a later run with the same ID"
@@ -164,6 +173,7 @@ final class ServerOptions {
             .setRunRetentionMs(runRetention.toMillis())
             .setHistoryRetentionMs(Math.min(historyRetention.toMillis(), runRetention.toMillis()))
             .setRunQuotaBytes(runQuotaBytes)
+            .setKeyBufferTimeoutMs(keyBufferTimeout == null ? 0 : keyBufferTimeout.toMillis())
             .build(),
         ReplicationSettings.DEFAULT.withDiskVerification(parseDiskVerification()),
         new NodeConfig.Resources(runCacheBytes, minFreeDiskBytes, maxLinger));

@@ -5,6 +5,7 @@ import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.TypeToken;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,11 @@ public non-sealed interface Received<T> extends WaitOutcome<T> {
 
   /** Returns the reference ID of the send. */
   ReferenceId referenceId();
+
+  /** Returns the key to which the event was sent, or nothing if it was sent by run ID. */
+  default Optional<String> key() {
+    return Optional.empty();
+  }
 
   /** Returns the cluster time at which the send was accepted. */
   Instant acceptedAt();

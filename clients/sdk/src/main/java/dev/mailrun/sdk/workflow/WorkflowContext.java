@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.workflow;
 
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.IfUnclaimed;
 import dev.mailrun.sdk.TypeToken;
 import java.time.Duration;
 import java.time.Instant;
@@ -224,6 +225,44 @@ public interface WorkflowContext {
    * name the earliest applies, also after {@link #continueAsNew}.
    */
   void closeEventAt(EventKey<?> key, Instant time);
+
+  /**
+   * Sends an event to the holder or the subscribers of {@code key}, exactly once. It is in the
+   * holder's mailbox, or queued at the key, when this call returns.
+   *
+   * @throws SendRefusedException if the holder or the key refused the event
+   */
+  <T> void sendToKey(String key, EventKey<T> event, T payload, IfUnclaimed ifUnclaimed);
+
+  /** Sends an event to a key with {@link IfUnclaimed#REFUSE}. */
+  default <T> void sendToKey(String key, EventKey<T> event, T payload) {
+    sendToKey(key, event, payload, IfUnclaimed.REFUSE);
+  }
+
+  /**
+   * Makes this run the only holder of {@code key}, until {@link #releaseKey} or the end of the run.
+   * When it returns, the events that were buffered for the key are in the mailbox, and every later
+   * send to the key reaches this run. A run can have 1,000 keys, and keeps them across {@link
+   * #continueAsNew}.
+   *
+   * @throws KeyInUseException if another run holds the key, or any run subscribes to it
+   */
+  void claimKey(String key);
+
+  /**
+   * Makes this run one of up to 10,000 subscribers of {@code key}, each of which gets every later
+   * event of the key once, in order. Otherwise it is like {@link #claimKey}; the first subscriber
+   * gets the buffered events.
+   *
+   * @throws KeyInUseException if a run holds the key
+   */
+  void subscribe(String key);
+
+  /**
+   * Ends this run's claim of {@code key} or its subscription, if it has one. A subscriber first
+   * gets the events that were queued for it.
+   */
+  void releaseKey(String key);
 
   /**
    * Closes the mailbox, so that later sends are refused, and reads every unread event.

@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.KeyOperation;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ResultCode;
@@ -46,6 +48,18 @@ public final class Checks {
       throw createInvalid(field + " must not be empty");
     }
     checkText(field, value, Limits.MAX_NAME_BYTES);
+  }
+
+  /** Also accepts the ID of a key's record. */
+  public static void checkRunId(String runId) {
+    checkName(Keys.isRecordId(runId) ? "key" : "runId", Keys.removePrefix(runId));
+  }
+
+  public static void checkKeyOperation(KeyOperation operation) {
+    check(
+        operation != KeyOperation.KEY_OPERATION_UNSPECIFIED
+            && operation != KeyOperation.UNRECOGNIZED,
+        "The operation on the key is unknown");
   }
 
   /** An unpaired surrogate is refused because two different strings would share one UTF-8 key. */

@@ -16,6 +16,8 @@ public final class OutboxCommands {
         || send.getDeliveryStamp() != 0
         || send.hasTargetGeneration()
         || !send.getEarlierReferenceId().isEmpty()
+        || command.hasClaimKey()
+        || command.hasDeliverKeyEvents()
         || isOutboxStart(send.getStart())
         || isOutboxStart(command.getStart())
         || command.getCancel().hasParent()

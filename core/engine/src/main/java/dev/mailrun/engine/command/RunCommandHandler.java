@@ -3,6 +3,7 @@ package dev.mailrun.engine.command;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
 
 /** A handler that sees its run with adjusted times and no overdue wait, and need not store it. */
@@ -13,6 +14,9 @@ public abstract class RunCommandHandler implements CommandHandler {
     if (run == null || !run.isVisible()) {
       return applyToAbsentRun(partition, handle, command);
     }
+    if (run.isKey() && !appliesToKeys()) {
+      return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
+    }
     LogContext context = partition.getContext();
     boolean isPrepared = partition.prepareRun(run);
     Outcome outcome = applyToRun(run, command, context);
@@ -21,6 +25,11 @@ public abstract class RunCommandHandler implements CommandHandler {
       partition.storeRun(handle, run);
     }
     return outcome;
+  }
+
+  /** Returns whether {@link #applyToRun} also takes the record of a key. */
+  protected boolean appliesToKeys() {
+    return false;
   }
 
   /**

@@ -18,6 +18,11 @@ public final class AcknowledgeHandler extends RunCommandHandler {
   public void validateCommand(Command command) {}
 
   @Override
+  protected boolean appliesToKeys() {
+    return true;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     return Outcome.changedIfOk(
         DeadLetters.acknowledgeDeadLetter(

@@ -17,6 +17,7 @@ import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.CompletedSteps;
@@ -31,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * Counts, describes and acknowledges the dead letters of a run. {@link UnreadEvents#getState}
  * decides which events they are.
  *
- * <p>An undecodable event is the only dead letter that an open run can have. It counts as unread in
- * the quota until it is acknowledged, because continue-as-new does not delete its payload.
+ * <p>An undecodable event is the only dead letter that an open run can have, besides those of a
+ * key. It counts as unread in the quota until it is acknowledged, because continue-as-new does not
+ * delete its payload.
  */
 public final class DeadLetters {
   private static final int MAX_DECODE_ERROR_CODE_POINTS = 300;
@@ -145,7 +147,8 @@ public final class DeadLetters {
     DeadLetterDetail.Builder detail =
         DeadLetterDetail.newBuilder()
             .setCause(getCause(run, letter))
-            .setDecodeError(letter.getDecodeFailure().getMessage());
+            .setDecodeError(letter.getDecodeFailure().getMessage())
+            .setRefusedByRunId(letter.getRefusedByRunId());
     LastReadOrBuilder read = LastReads.getRead(run);
     CompletedSteps steps =
         Mailbox.isInRead(read, sequence, letter)
@@ -197,6 +200,13 @@ public final class DeadLetters {
       } else {
         letter.setPayload(run.payloads.purge(letter.getPayload()));
       }
+    }
+    if (run.isKey()) {
+      record.setUnreadBytes(record.getUnreadBytes() - Mailbox.computeQuotaBytes(letter));
+      record
+          .getKeyRecordBuilder()
+          .setKeptUntil(Millis.addSaturated(context.now(), context.policy().getRunRetentionMs()));
+      letter.setPayload(run.payloads.purge(letter.getPayload()));
     }
     // The purge of the history has skipped this payload, and does not return to it.
     if (record.getHistoryPurged() && context.rules().tracksAcknowledgements()) {

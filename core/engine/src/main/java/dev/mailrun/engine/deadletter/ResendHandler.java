@@ -37,6 +37,11 @@ public final class ResendHandler extends RunCommandHandler {
   }
 
   @Override
+  protected boolean appliesToKeys() {
+    return true;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     CommandResult result = Resends.applyResend(run, command.getResendDeadLetter(), context);
     return new Outcome(

@@ -25,6 +25,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
@@ -99,7 +100,9 @@ public final class Resends {
     long instanceId = run.record.getInstanceId();
     StoredEvent letter = run.mailbox.getEvent(request.getSequence());
     String suffix =
-        request.getReferenceId().isEmpty() ? letter.getReferenceId() : request.getReferenceId();
+        request.getReferenceId().isEmpty()
+            ? Keys.parseReference(letter.getReferenceId()).referenceId()
+            : request.getReferenceId();
     SendEvent.Builder send =
         SendEvent.newBuilder()
             .setName(request.getName().isEmpty() ? letter.getName() : request.getName())

@@ -26,7 +26,11 @@ public final class RunItems {
     BLOCK_GROUP(7, Table.PAYLOADS),
     EVENT_PAGE(8, Table.OVERFLOW),
     FINGERPRINT_BUCKET(9, Table.PAYLOADS),
-    REPLY_PAGE(12, Table.PAYLOADS);
+    REPLY_PAGE(12, Table.PAYLOADS),
+    KEY_EVENT(20, Table.OVERFLOW),
+    KEY_REFERENCE(21, Table.OVERFLOW),
+    KEY_REFERENCE_BATCH(22, Table.OVERFLOW),
+    KEY_SUBSCRIBERS(23, Table.OVERFLOW);
 
     private final byte formatId;
     private final Table table;
@@ -119,7 +123,9 @@ public final class RunItems {
   /** Returns whether {@code key} ends with a number, and not with a name or a reference ID. */
   public static boolean isNumbered(byte[] key) {
     byte formatId = key[getKindOffset(key)];
-    return formatId != Kind.REFERENCE.formatId && formatId != Kind.NAME_QUEUE.formatId;
+    return formatId != Kind.REFERENCE.formatId
+        && formatId != Kind.NAME_QUEUE.formatId
+        && formatId != Kind.KEY_REFERENCE.formatId;
   }
 
   private static int getKindOffset(byte[] key) {

@@ -18,6 +18,7 @@ import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.item.Match;
+import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.label.Labels;
 import dev.mailrun.engine.parking.Parking;
@@ -203,6 +204,7 @@ public final class Lifecycle {
         .setClosedAt(now)
         .clearDispatchAt()
         .setParentNotificationPending(!run.record.getParentRunId().isEmpty());
+    Memberships.releaseAll(run, now);
     UnreadEvents.applyPolicy(run);
     ChildStops.recordClose(run);
   }

@@ -1,5 +1,6 @@
 package dev.mailrun.engine.mailbox;
 
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DISCARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
@@ -16,6 +17,7 @@ import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
@@ -169,6 +171,12 @@ public final class Mailbox {
     return sequence;
   }
 
+  /** Appends a dead letter of a key, which counts as unread in the quota. Returns its sequence. */
+  public long appendDeadLetter(StoredEvent.Builder letter) {
+    record.setUnreadBytes(record.getUnreadBytes() + computeQuotaBytes(letter));
+    return events.add(letter.setState(EVENT_STATE_DEAD_LETTER).build());
+  }
+
   /** Appends an event to the queue of its name, and returns its sequence. */
   public long appendUnread(SendEvent send, long now) {
     long sequence = append(send, EVENT_STATE_UNREAD, now);
@@ -244,11 +252,13 @@ public final class Mailbox {
   /** Returns the event as handlers see it, which excludes its state. */
   public MailboxEvent.Builder toMailboxEvent(
       long sequence, StoredEvent event, boolean includePayload) {
+    Keys.Reference reference = Keys.parseReference(event.getReferenceId());
     var mailboxEvent =
         MailboxEvent.newBuilder()
             .setSequence(sequence)
             .setName(event.getName())
-            .setReferenceId(event.getReferenceId())
+            .setReferenceId(reference.referenceId())
+            .setKey(reference.key())
             .setAcceptedAt(event.getAcceptedAt());
     if (includePayload && !event.getPayload().getPurged()) {
       mailboxEvent.setPayload(loadPayload(sequence, event.getPayload()));

@@ -12,6 +12,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import java.util.List;
 
 /** Records the answer to the first message of an outbox. */
@@ -38,6 +39,11 @@ public final class CompleteDeliveryHandler extends RunCommandHandler {
   }
 
   @Override
+  protected boolean appliesToKeys() {
+    return true;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     return Outcome.changedIfOk(
         Outbox.completeDelivery(run, command.getCompleteDelivery(), context),
@@ -45,10 +51,9 @@ public final class CompleteDeliveryHandler extends RunCommandHandler {
   }
 
   private static void checkFinalResult(CommandResult result) {
-    int code = result.getCodeValue();
     check(
-        code > 0
-            && code < ResultCode.RESULT_CODE_NOT_LEADER_VALUE
+        result.getCodeValue() > 0
+            && !Results.isRetryable(result)
             && result.getCode() != ResultCode.UNRECOGNIZED,
         "A delivery completes only with a final result");
   }

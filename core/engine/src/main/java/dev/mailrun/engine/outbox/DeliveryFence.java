@@ -205,6 +205,9 @@ public class DeliveryFence implements DeliveryRules {
   }
 
   protected static long getStamp(Command command) {
+    if (command.hasClaimKey()) {
+      return command.getClaimKey().getDeliveryStamp();
+    }
     return command.hasStart()
         ? command.getStart().getDeliveryStamp()
         : command.getSend().getDeliveryStamp();

@@ -18,6 +18,7 @@ import dev.mailrun.engine.format.PendingResend;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.item.CodecMarks;
+import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
@@ -36,9 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages of a run for other runs. They are derived from its state instead of queued: first
- * the open history entry, then the outcome for the parent, then the events for the follow-up run.
- * The first message stays the same until its answer is recorded. {@link Resends} are sent while no
- * derived message is pending, and {@link ChildStops} precede all others.
+ * the open history entry, then the outcome for the parent, then the ends of subscriptions, then the
+ * events for the follow-up run. The first message stays the same until its answer is recorded.
+ * {@link Resends} are sent while no derived message is pending, and {@link ChildStops} precede all
+ * others.
  */
 public final class Outbox {
   private static final CommandResult ALREADY_COMPLETED =
@@ -55,6 +57,7 @@ public final class Outbox {
   private static boolean hasDerivedMessage(Run run) {
     return run.record.hasOpenDelivery()
         || run.record.getParentNotificationPending()
+        || Memberships.hasSubscriptionToEnd(run)
         || run.record.getForwarding().getNextFound();
   }
 
@@ -70,7 +73,9 @@ public final class Outbox {
   /** Opens {@code entry}, which starts children or sends an event. */
   public static void openDelivery(Run run, HistoryEntry entry, LogContext context) {
     run.history.openDelivery(entry, context.deliveries().createStamp(context));
-    if (entry.hasSendEvent() && context.deliveries().bindsSends()) {
+    if (!entry.getSendEvent().getKey().isEmpty()) {
+      KeyMessages.openSend(run, entry.getSendEvent(), getDeliveryId(run));
+    } else if (entry.hasSendEvent() && context.deliveries().bindsSends()) {
       run.record.setAddressee(Addressee.getDefaultInstance());
     }
   }
@@ -96,6 +101,9 @@ public final class Outbox {
               Resends.getDeliveryId(run),
               resend,
               run.record.getPendingResends(0).getAddressee());
+    }
+    if (KeyMessages.isFirst(run)) {
+      return KeyMessages.buildDelivery(run, getDeliveryId(run));
     }
     Command.Builder command;
     if (run.record.hasOpenDelivery()) {
@@ -130,6 +138,13 @@ public final class Outbox {
     boolean isPending = isResend || (hasDerivedMessage(run) && deliveryId == getDeliveryId(run));
     if (!isPending || completion.getInstanceId() != record.getInstanceId()) {
       return ALREADY_COMPLETED;
+    }
+    if (!isResend && KeyMessages.isFirst(run)) {
+      if (!KeyMessages.completeStep(run, completion, context)) {
+        return ALREADY_COMPLETED;
+      }
+      record.setCompletedDeliveryCount(deliveryId);
+      return RunResults.OK;
     }
     HistoryEntry entry =
         !isResend && record.hasOpenDelivery()

@@ -10,6 +10,11 @@ import dev.mailrun.protocol.QueryResult;
 /** Reads one event with its payload. */
 public final class GetEventHandler implements RunQueryHandler {
   @Override
+  public boolean appliesToKeys() {
+    return true;
+  }
+
+  @Override
   public void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result) {
     long sequence = query.getGetEvent().getSequence();
     if (sequence < 1 || sequence > run.mailbox.getEventCount()) {

@@ -9,6 +9,11 @@ import dev.mailrun.protocol.QueryResult;
 /** Lists a page of the events of a run, without their payloads. */
 public final class ListEventsHandler implements RunQueryHandler {
   @Override
+  public boolean appliesToKeys() {
+    return true;
+  }
+
+  @Override
   public void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result) {
     ListEvents request = query.getListEvents();
     long eventCount = run.mailbox.getEventCount();

@@ -8,6 +8,7 @@ import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.Scopes;
@@ -115,7 +116,7 @@ final class RunQueries {
     if (run.record.hasResult()) {
       description.setResult(run.payloads.load(run.record.getResult()));
     }
-    description.addAllLoops(Scopes.describeLoops(run));
+    description.addAllLoops(Scopes.describeLoops(run)).addAllKeys(Memberships.describeKeys(run));
     if (run.record.hasStatusValue()) {
       description.setCustomStatus(run.payloads.load(run.record.getStatusValue()));
     }

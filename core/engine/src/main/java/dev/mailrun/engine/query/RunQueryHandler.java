@@ -1,7 +1,6 @@
 package dev.mailrun.engine.query;
 
-import static dev.mailrun.engine.command.Checks.checkName;
-
+import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -13,7 +12,7 @@ import dev.mailrun.protocol.Results;
 public non-sealed interface RunQueryHandler extends QueryHandler {
   @Override
   default void validateQuery(Query query) {
-    checkName("runId", query.getRunId());
+    Checks.checkRunId(query.getRunId());
   }
 
   /**
@@ -21,6 +20,11 @@ public non-sealed interface RunQueryHandler extends QueryHandler {
    * call it on another thread with a copy of the run, to prefetch the items that it reads.
    */
   void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result);
+
+  /** Returns whether {@link #answerQuery} also takes the record of a key. */
+  default boolean appliesToKeys() {
+    return false;
+  }
 
   default QueryResult answerForAbsentRun(Query query, LogContext context) {
     return Results.toQueryResult(RunResults.RUN_NOT_FOUND);

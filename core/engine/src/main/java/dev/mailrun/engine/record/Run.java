@@ -6,6 +6,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
 
 import dev.mailrun.engine.block.BlockGroups;
+import dev.mailrun.engine.format.KeyRecordOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.history.History;
 import dev.mailrun.engine.item.InlineLimits;
@@ -25,11 +26,11 @@ public final class Run {
   public final String runId;
   public final RunRecord.Builder record;
   public final InlineLimits limits;
+  public final RunItems items;
   public final PayloadStore payloads;
   public final EventList events;
   public final Mailbox mailbox;
   public final History history;
-  private final RunItems items;
 
   private Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.runId = runId;
@@ -62,6 +63,19 @@ public final class Run {
     return RecordCodec.encodeRecord(record);
   }
 
+  /** Returns whether this is the record of a key, which has no status, handler or history. */
+  public boolean isKey() {
+    return record.hasKeyRecord();
+  }
+
+  /** Returns whether the record of a key has queued events, reference IDs or subscribers. */
+  public boolean hasKeyItems() {
+    KeyRecordOrBuilder key = record.getKeyRecordOrBuilder();
+    return key.getFirstEvent() < key.getEndEvent()
+        || key.getFirstBatch() < key.getEndBatch()
+        || key.getBucketsCount() > 0;
+  }
+
   /** Returns false once the retention has ended, even if keys remain to be deleted. */
   public boolean isVisible() {
     return !record.getDeleting();
@@ -79,7 +93,8 @@ public final class Run {
     return record.getLastExternalId() > record.getSealedOrBuilder().getDeletedExternalCount()
         || record.getSpilledNameCount() > 0
         || mailbox.hasSpilled()
-        || history.hasSpilled();
+        || history.hasSpilled()
+        || (isKey() && hasKeyItems());
   }
 
   /** Returns whether an event or history entry is, or ever was, outside the record. */
@@ -105,7 +120,7 @@ public final class Run {
   }
 
   public RunStatus getStatus() {
-    if (isClosed()) {
+    if (isClosed() || isKey()) {
       return record.getFinalStatus();
     }
     if (record.getParked()) {
@@ -118,6 +133,7 @@ public final class Run {
 
   public boolean hasHandlerWork() {
     return !isClosed()
+        && !isKey()
         && !history.hasOpenEntry()
         && !record.getAwaitingForwards()
         && !record.hasReadSearch();

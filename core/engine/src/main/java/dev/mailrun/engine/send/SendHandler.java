@@ -16,11 +16,14 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.NameQueue;
+import dev.mailrun.engine.key.KeyReferences;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.start.RunStarts;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.OutboxReferenceIds;
 import dev.mailrun.protocol.SendEvent;
@@ -37,6 +40,14 @@ public final class SendHandler extends RunCommandHandler {
   public void validateCommand(Command command) {
     validateSend(command.getSend());
     check(
+        !command.getSend().hasStart() || !Keys.isRecordId(command.getRunId()),
+        RunStarts.RESERVED_ID);
+    check(
+        !command.getSend().hasKey()
+            || !Keys.isRecordId(command.getRunId())
+            || Keys.removePrefix(command.getRunId()).equals(command.getSend().getKey().getKey()),
+        "runId is the record of another key");
+    check(
         !OutboxReferenceIds.isReserved(command.getSend().getReferenceId())
             || OutboxCommands.isOutboxCommand(command),
         "A referenceId that starts with mailrun:<16 hex digits>: is reserved for events between runs");
@@ -48,9 +59,13 @@ public final class SendHandler extends RunCommandHandler {
     return !OutboxCommands.isOutboxCommand(command);
   }
 
-  /** A list spills when an item does not fit, and no item takes half of the list's space. */
   @Override
   public boolean mayReadItems(RunHandle handle) {
+    return mayHaveSpilled(handle) || Keys.isRecordId(handle.getRunId());
+  }
+
+  /** A list spills when an item does not fit, and no item takes half of the list's space. */
+  static boolean mayHaveSpilled(RunHandle handle) {
     return handle.getEncodedSize() >= handle.getInlineLimits().listBytes() / 2
         || handle.hasSealedFormat();
   }
@@ -58,8 +73,12 @@ public final class SendHandler extends RunCommandHandler {
   @Override
   public @Nullable ItemPrefetch createPrefetch(
       RunHandle handle, Command command, LogContext context) {
-    SendEvent send = command.getSend();
     Run run = handle.getRun();
+    if (run != null && run.isKey()) {
+      return handle.createPrefetch(
+          copy -> KeyReferences.findReference(copy, command.getSend().getReferenceId()));
+    }
+    SendEvent send = KeySends.scopeReference(command.getSend());
     return run != null
             && (run.events.mayReadToFind(send.getReferenceId())
                 || run.record.getSpilledNameCount() > 0
@@ -69,9 +88,23 @@ public final class SendHandler extends RunCommandHandler {
   }
 
   @Override
+  protected boolean appliesToKeys() {
+    return true;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     SendEvent send = command.getSend();
-    CommandResult result = Sends.applySend(run, command, false, context);
+    if (isSendToKeyRecord(command)) {
+      return KeySends.applyToKey(run, command, context);
+    }
+    if (run.isKey()) {
+      return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
+    }
+    CommandResult result =
+        send.hasKey()
+            ? KeySends.applyToHolder(run, command, context)
+            : Sends.applySend(run, command, false, context);
     boolean changedRun =
         switch (result.getCode()) {
           case RESULT_CODE_ACCEPTED -> true;
@@ -85,6 +118,9 @@ public final class SendHandler extends RunCommandHandler {
   @Override
   protected Outcome applyToAbsentRun(CommandTarget partition, RunHandle handle, Command command) {
     SendEvent send = command.getSend();
+    if (isSendToKeyRecord(command)) {
+      return KeySends.applyToAbsentKey(partition, handle, command);
+    }
     if (!send.hasStart()) {
       return super.applyToAbsentRun(partition, handle, command);
     }
@@ -107,8 +143,19 @@ public final class SendHandler extends RunCommandHandler {
         });
   }
 
+  private static boolean isSendToKeyRecord(Command command) {
+    return command.getSend().hasKey() && Keys.isRecordId(command.getRunId());
+  }
+
   private static void validateSend(SendEvent send) {
-    checkName("referenceId", send.getReferenceId());
+    // A forwarded event keeps its key.
+    Keys.Reference reference = Keys.parseReference(send.getReferenceId());
+    checkName("referenceId", reference.referenceId());
+    checkText("key", reference.key(), Limits.MAX_NAME_BYTES);
+    if (send.hasKey()) {
+      checkName("key", send.getKey().getKey());
+      check(!send.hasStart(), "A send to a key cannot start a run");
+    }
     checkText("earlierReferenceId", send.getEarlierReferenceId(), Limits.MAX_NAME_BYTES);
     if (send.hasStart()) {
       check(
@@ -127,7 +174,7 @@ public final class SendHandler extends RunCommandHandler {
   }
 
   /** Reads the reference ID, and the original event or else the tail of the name's queue. */
-  private static void readSendItems(Mailbox mailbox, SendEvent send) {
+  static void readSendItems(Mailbox mailbox, SendEvent send) {
     long sequence = mailbox.findSequence(send.getReferenceId());
     if (sequence == 0) {
       NameQueue queue = mailbox.getQueue(send.getName());

@@ -13,6 +13,7 @@ import dev.mailrun.engine.label.LabelChecks;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StartRun;
@@ -20,6 +21,9 @@ import java.util.function.Function;
 
 /** The part of a start that a send-with-start shares. */
 public final class RunStarts {
+  public static final String RESERVED_ID =
+      "Run IDs that start with " + Keys.RECORD_ID_PREFIX + " are reserved for keys";
+
   private static final CommandResult DELETION_PENDING =
       Results.create(RESULT_CODE_UNAVAILABLE, "An expired run with this ID is still being deleted");
 

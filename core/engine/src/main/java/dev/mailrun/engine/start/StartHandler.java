@@ -3,6 +3,7 @@ package dev.mailrun.engine.start;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.command.CommandTarget;
 import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.command.Outcome;
@@ -14,6 +15,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.StartRun;
 
 /** Starts a run, or answers the repetition of its start. */
@@ -25,6 +27,7 @@ public final class StartHandler extends RunCommandHandler {
 
   @Override
   public void validateCommand(Command command) {
+    Checks.check(!Keys.isRecordId(command.getRunId()), RunStarts.RESERVED_ID);
     RunStarts.validateStart(command.getStart());
   }
 

@@ -11,6 +11,7 @@ import static dev.mailrun.engine.command.Checks.checkSize;
 import static dev.mailrun.engine.command.Checks.checkText;
 import static dev.mailrun.engine.command.Checks.createInvalid;
 
+import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.label.LabelChecks;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EventReads;
@@ -75,9 +76,17 @@ final class CommitValidator {
       }
       case START_CHILD -> checkChildStarts(entry.getStartChild());
       case SEND_EVENT -> {
-        checkName("The receiver's runId", entry.getSendEvent().getRunId());
+        if (entry.getSendEvent().getKey().isEmpty()) {
+          checkName("The receiver's runId", entry.getSendEvent().getRunId());
+        } else {
+          checkName("key", entry.getSendEvent().getKey());
+        }
         checkSentName(entry.getSendEvent().getName());
         checkPayload("payload", entry.getSendEvent().getPayload());
+      }
+      case KEY -> {
+        checkName("key", entry.getKey().getKey());
+        Checks.checkKeyOperation(entry.getKey().getOperation());
       }
       case CLOSE_MAILBOX -> {}
       case BLOCK, KIND_NOT_SET -> throw createInvalid("A history entry has no known kind");

@@ -17,6 +17,7 @@ import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.label.Labels;
 import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.lifecycle.Lifecycle;
+import dev.mailrun.engine.outbox.KeyMessages;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
@@ -30,6 +31,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
@@ -251,6 +253,11 @@ public final class Tasks {
       case CLOSE_MAILBOX -> {
         Waits.closeMailbox(run, context);
         return true;
+      }
+      case KEY -> {
+        run.record.setMinWorkerProtocolVersion(
+            Math.max(run.record.getMinWorkerProtocolVersion(), Keys.FIRST_VERSION));
+        return KeyMessages.openOperation(run, entry.getKey(), context);
       }
       case START_CHILD, SEND_EVENT -> Outbox.openDelivery(run, entry, context);
       default -> {

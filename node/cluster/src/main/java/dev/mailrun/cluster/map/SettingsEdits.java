@@ -68,6 +68,7 @@ public final class SettingsEdits {
         .setRunRetentionMs(original.getRunRetentionMs())
         .setHistoryRetentionMs(original.getHistoryRetentionMs())
         .setRunQuotaBytes(original.getRunQuotaBytes())
+        .setKeyBufferTimeoutMs(original.getKeyBufferTimeoutMs())
         .setRevision(fork.getRevision() + missedChangeCount)
         .build();
   }
@@ -94,6 +95,7 @@ public final class SettingsEdits {
             .setRunRetentionMs(findMaximum(map, ClusterSettings::getRunRetentionMs))
             .setHistoryRetentionMs(findMaximum(map, ClusterSettings::getHistoryRetentionMs))
             .setRunQuotaBytes(findMaximum(map, ClusterSettings::getRunQuotaBytes))
+            .setKeyBufferTimeoutMs(findMaximum(map, ClusterSettings::getKeyBufferTimeoutMs))
             .build();
     return isInitialized(initial) ? changeSettings(map, initial) : map;
   }

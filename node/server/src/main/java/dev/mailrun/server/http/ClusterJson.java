@@ -8,6 +8,7 @@ import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.cluster.wire.RecoveryReport;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import java.io.IOException;
@@ -40,6 +41,9 @@ final class ClusterJson {
       json.writeNumberField("runRetentionMs", status.getSettings().getRunRetentionMs());
       json.writeNumberField("historyRetentionMs", status.getSettings().getHistoryRetentionMs());
       json.writeNumberField("runQuotaBytes", status.getSettings().getRunQuotaBytes());
+      json.writeNumberField(
+          "keyBufferTimeoutMs",
+          Keys.getBufferTimeoutMillis(status.getSettings().getKeyBufferTimeoutMs()));
       json.writeEndObject();
     }
     var domains =

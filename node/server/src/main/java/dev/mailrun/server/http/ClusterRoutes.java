@@ -73,14 +73,17 @@ final class ClusterRoutes {
   }
 
   private void changeSettings(Exchange exchange) {
-    JsonBody body = exchange.parseJsonBody("runRetentionMs", "historyRetentionMs", "runQuotaBytes");
+    JsonBody body =
+        exchange.parseJsonBody(
+            "runRetentionMs", "historyRetentionMs", "runQuotaBytes", "keyBufferTimeoutMs");
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request
         .getChangeSettingsBuilder()
         .getChangesBuilder()
         .setRunRetentionMs(body.getPositiveLong("runRetentionMs"))
         .setHistoryRetentionMs(body.getPositiveLong("historyRetentionMs"))
-        .setRunQuotaBytes(body.getPositiveLong("runQuotaBytes"));
+        .setRunQuotaBytes(body.getPositiveLong("runQuotaBytes"))
+        .setKeyBufferTimeoutMs(body.getPositiveLong("keyBufferTimeoutMs"));
     execute(exchange, request);
   }
 

@@ -20,6 +20,7 @@ final class ConsoleRoutes {
           "dom",
           "format",
           "health",
+          "key",
           "main",
           "metrics",
           "paged-table",

@@ -1,5 +1,6 @@
 package dev.mailrun.server.http;
 
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -54,7 +55,9 @@ public final class Exchange {
   /** Returns the ID or name in the segment that the route's pattern calls {@code placeholder}. */
   public String getPathParameter(String placeholder) {
     String value = target.segments().get(route.segments().indexOf(placeholder));
-    return Utf8.checkName(value, placeholder);
+    // The dead letters of a key are under the ID of its record, which is longer than the key.
+    Utf8.checkName(placeholder.equals("{runId}") ? Keys.removePrefix(value) : value, placeholder);
+    return value;
   }
 
   public long getPathNumber(String placeholder) {

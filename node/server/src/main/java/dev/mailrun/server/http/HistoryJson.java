@@ -2,6 +2,7 @@ package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.QueryResult;
@@ -65,6 +66,11 @@ final class HistoryJson {
               json, "events", entry.getCloseMailbox().getEventsList(), RunJson::writeEvent);
       case START_CHILD -> writeStartChild(json, entry.getStartChild());
       case SEND_EVENT -> writeSendEvent(json, entry.getSendEvent());
+      case KEY -> {
+        json.writeStringField("operation", Keys.formatOperation(entry.getKey().getOperation()));
+        json.writeStringField("key", entry.getKey().getKey());
+        writeDeliveryOutcome(json, entry.getKey().getResult());
+      }
       case BLOCK, KIND_NOT_SET -> {}
     }
   }
@@ -130,7 +136,12 @@ final class HistoryJson {
   }
 
   private static void writeSendEvent(JsonGenerator json, SendEventEntry send) throws IOException {
-    json.writeStringField("runId", send.getRunId());
+    if (!send.getKey().isEmpty()) {
+      json.writeStringField("key", send.getKey());
+    }
+    if (!send.getRunId().isEmpty()) {
+      json.writeStringField("runId", send.getRunId());
+    }
     json.writeStringField("name", send.getName());
     writeDeliveryOutcome(json, send.getResult());
     if (send.getSequence() != 0) {

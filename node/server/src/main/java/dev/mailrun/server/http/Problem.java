@@ -46,6 +46,7 @@ public final class Problem extends RuntimeException {
       case RESULT_CODE_UNAUTHENTICATED, RESULT_CODE_PERMISSION_DENIED ->
           new Problem(SERVICE_UNAVAILABLE, "unavailable", "The leader has another node token");
       case RESULT_CODE_RUN_NOT_FOUND -> new Problem(NOT_FOUND, "run_not_found", detail);
+      case RESULT_CODE_KEY_NOT_FOUND -> new Problem(NOT_FOUND, "key_not_found", detail);
       case RESULT_CODE_EVENT_NOT_FOUND -> new Problem(NOT_FOUND, "event_not_found", detail);
       case RESULT_CODE_RUN_CLOSED -> new Problem(CONFLICT, "run_closed", detail);
       case RESULT_CODE_EVENT_CLOSED -> new Problem(CONFLICT, "event_closed", detail);

@@ -28,6 +28,7 @@ final class RouteTable {
             new RunCommandRoutes(runs).getRoutes(),
             new TimeoutHoldRoutes(runs).getRoutes(),
             new RunQueryRoutes(runs).getRoutes(),
+            new KeyQueryRoutes(runs).getRoutes(),
             new RunListRoutes(runs).getRoutes(),
             new DeadLetterRoutes(runs).getRoutes(),
             new MonitoringRoutes(unreadyCause, registry).getRoutes())

@@ -9,6 +9,7 @@ import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunKey;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.WaitEntry;
 import java.io.IOException;
@@ -60,6 +61,7 @@ final class RunJson {
     } else {
       json.writeNullField("openWait");
     }
+    Json.writeList(json, "keys", run.getKeysList(), RunJson::writeKey);
     json.writeBooleanField("cancelRequested", run.getCancelRequested());
     json.writeBooleanField("timeoutsHeld", run.getTimeoutsHeld());
     json.writeBooleanField("clusterTimeoutsHeld", run.getClusterTimeoutsHeld());
@@ -76,6 +78,11 @@ final class RunJson {
     if (!run.getFollowUpRunId().isEmpty()) {
       json.writeStringField("followUpRunId", run.getFollowUpRunId());
     }
+  }
+
+  private static void writeKey(JsonGenerator json, RunKey key) throws IOException {
+    json.writeStringField("key", key.getKey());
+    json.writeBooleanField("subscription", key.getIsSubscription());
   }
 
   private static void writeLoop(JsonGenerator json, LoopState loop) throws IOException {
@@ -107,6 +114,9 @@ final class RunJson {
     json.writeNumberField("sequence", event.getSequence());
     json.writeStringField("name", event.getName());
     json.writeStringField("referenceId", event.getReferenceId());
+    if (!event.getKey().isEmpty()) {
+      json.writeStringField("key", event.getKey());
+    }
     json.writeNumberField("acceptedAt", event.getAcceptedAt());
     if (event.getState() != EventState.EVENT_STATE_UNSPECIFIED) {
       Json.writeEnum(json, "state", event.getState(), "EVENT_STATE_");
@@ -134,6 +144,9 @@ final class RunJson {
       json.writeString(name);
     }
     json.writeEndArray();
+    if (!letter.getRefusedByRunId().isEmpty()) {
+      json.writeStringField("refusedByRunId", letter.getRefusedByRunId());
+    }
     if (!letter.getResentToRunId().isEmpty()) {
       json.writeStringField("resentToRunId", letter.getResentToRunId());
     }

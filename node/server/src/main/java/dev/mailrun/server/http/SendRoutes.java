@@ -1,9 +1,14 @@
 package dev.mailrun.server.http;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
+
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonPointer;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
@@ -12,9 +17,11 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The send route, which is the hot path of the HTTP API. */
@@ -40,12 +47,26 @@ final class SendRoutes {
                 "referencePointer",
                 "startWorkflow",
                 ReplyWaits.PARAMETER)
-            .withAdmission(this::admitSend)
+            .withAdmission(exchange -> admitSend(exchange.getPathParameter("{runId}")))
+            .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES),
+        Route.of(
+                HttpMethod.POST,
+                "/v1/keys/{key}/events/{name}",
+                Permission.SEND,
+                this::handleKeySend)
+            .withQueryParameters(
+                "referenceId",
+                "referenceHeader",
+                "referencePointer",
+                "buffer",
+                ReplyWaits.PARAMETER)
+            .withAdmission(
+                exchange -> admitSend(Keys.formatRecordId(exchange.getPathParameter("{key}"))))
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES));
   }
 
-  private void admitSend(Exchange exchange) {
-    if (runs.isOverloaded(exchange.getPathParameter("{runId}"))) {
+  private void admitSend(String runId) {
+    if (runs.isOverloaded(runId)) {
       throw Problem.fromResult(
           ResultCode.RESULT_CODE_OVERLOADED, "The leader of the run's partition is overloaded");
     }
@@ -54,19 +75,42 @@ final class SendRoutes {
   private void handleSend(Exchange exchange) {
     sendEvent(
         exchange,
-        exchange.getPathParameter("{runId}"),
+        addressRun(
+            exchange.getPathParameter("{runId}"), exchange.getQueryParameter("startWorkflow")),
         exchange.getPathParameter("{name}"),
-        findReferenceId(exchange),
-        exchange.getQueryParameter("startWorkflow"));
+        findReferenceId(exchange));
+  }
+
+  private void handleKeySend(Exchange exchange) {
+    sendEvent(
+        exchange,
+        addressKey(exchange.getPathParameter("{key}"), exchange.getQueryFlag("buffer")),
+        exchange.getPathParameter("{name}"),
+        findReferenceId(exchange));
+  }
+
+  /** Returns a function that completes the command of a send to a run. */
+  static Function<SendEvent.Builder, Command> addressRun(
+      String runId, @Nullable String startWorkflow) {
+    return send -> {
+      if (startWorkflow != null) {
+        send.setStart(
+            StartRun.newBuilder().setWorkflow(Utf8.checkName(startWorkflow, "startWorkflow")));
+      }
+      return Command.newBuilder().setRunId(runId).setSend(send).build();
+    };
+  }
+
+  static Function<SendEvent.Builder, Command> addressKey(String key, boolean buffer) {
+    return send -> Keys.createSend(key, send, buffer);
   }
 
   /** Sends the body of {@code exchange}, with a generated reference ID if none is given. */
   void sendEvent(
       Exchange exchange,
-      String runId,
+      Function<SendEvent.Builder, Command> address,
       String name,
-      @Nullable String givenReferenceId,
-      @Nullable String startWorkflow) {
+      @Nullable String givenReferenceId) {
     boolean generated = givenReferenceId == null;
     String referenceId =
         givenReferenceId == null
@@ -78,22 +122,25 @@ final class SendRoutes {
             .setReferenceId(referenceId)
             .setPayload(Payloads.readPayload(exchange))
             .setAwaitsReply(ReplyWaits.isRequested(exchange));
-    if (startWorkflow != null) {
-      send.setStart(
-          StartRun.newBuilder().setWorkflow(Utf8.checkName(startWorkflow, "startWorkflow")));
-    }
     runs.submit(
-        Command.newBuilder().setRunId(runId).setSend(send).build(),
+        address.apply(send),
         exchange.guard(result -> answerSend(exchange, result, referenceId, generated)));
+  }
+
+  private static boolean isStored(CommandResult result) {
+    return switch (result.getCode()) {
+      case RESULT_CODE_ACCEPTED, RESULT_CODE_QUEUED, RESULT_CODE_DUPLICATE -> true;
+      default -> false;
+    };
   }
 
   private void answerSend(
       Exchange exchange, CommandResult result, String referenceId, boolean generated) {
     String generatedId = generated ? referenceId : null;
-    if (result.getSequence() != 0 && ReplyWaits.isRequested(exchange)) {
+    if (result.hasReplyAddress() && ReplyWaits.isRequested(exchange)) {
       ReplyWaits.answerSend(
           runs, exchange, result, reply -> describeStoredEvent(result, generatedId, reply));
-    } else if (result.getSequence() != 0 && generated) {
+    } else if (isStored(result) && generated) {
       exchange.respond(describeStoredEvent(result, generatedId, _ -> {}));
     } else {
       exchange.respond(describeSend(result, referenceId));
@@ -102,7 +149,11 @@ final class SendRoutes {
 
   static Response describeSend(CommandResult result, String referenceId) {
     return switch (result.getCode()) {
+      case RESULT_CODE_QUEUED -> describeStoredEvent(result, null, _ -> {});
       case RESULT_CODE_ACCEPTED -> {
+        if (result.hasKey()) {
+          yield describeStoredEvent(result, null, _ -> {});
+        }
         String body = "{\"outcome\":\"accepted\",\"sequence\":" + result.getSequence() + "}";
         yield new Response(
             HttpResponseStatus.ACCEPTED,
@@ -110,11 +161,34 @@ final class SendRoutes {
             body.getBytes(StandardCharsets.US_ASCII));
       }
       case RESULT_CODE_DUPLICATE -> describeStoredEvent(result, null, _ -> {});
-      default ->
-          Problem.fromResult(result.getCode(), result.getMessage())
-              .withMember("referenceId", referenceId)
-              .toResponse();
+      default -> {
+        Problem problem =
+            Problem.fromResult(result.getCode(), result.getMessage())
+                .withMember("referenceId", referenceId);
+        yield (result.hasKey() ? problem.withMember("runId", result.getKey().getRunId()) : problem)
+            .toResponse();
+      }
     };
+  }
+
+  /** Writes the outcome of a send whose event is in a mailbox, or else at its key. */
+  private static void writeStored(JsonGenerator json, CommandResult result) throws IOException {
+    if (result.getSequence() == 0) {
+      json.writeStringField("outcome", "queued");
+      json.writeNumberField("subscriberCount", result.getKey().getSubscriberCount());
+    } else {
+      json.writeStringField("outcome", "accepted");
+      writeLocation(json, result);
+    }
+  }
+
+  private static void writeLocation(JsonGenerator json, CommandResult result) throws IOException {
+    if (!result.getKey().getRunId().isEmpty()) {
+      json.writeStringField("runId", result.getKey().getRunId());
+    }
+    if (result.getSequence() != 0) {
+      json.writeNumberField("sequence", result.getSequence());
+    }
   }
 
   /** The duplicate of a generated ID is the node's own retry, so the sender sees "accepted". */
@@ -125,12 +199,17 @@ final class SendRoutes {
     return Response.json(
         isDuplicate ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED,
         json -> {
-          json.writeStringField("outcome", isDuplicate ? "duplicate" : "accepted");
-          json.writeNumberField("sequence", result.getSequence());
           if (isDuplicate) {
+            json.writeStringField("outcome", "duplicate");
+            writeLocation(json, result);
             RunJson.writeConflict(json, result);
-            RunJson.writeStatus(json, "runStatus", result.getRunStatus());
-          } else if (generatedId != null) {
+            if (result.getRunStatusValue() != 0) {
+              RunJson.writeStatus(json, "runStatus", result.getRunStatus());
+            }
+          } else {
+            writeStored(json, result);
+          }
+          if (generatedId != null) {
             json.writeStringField("referenceId", generatedId);
           }
           moreFields.write(json);

@@ -45,12 +45,17 @@ final class WebhookRoutes {
       exchange.respond(RunCommandRoutes.describeOutcome(HttpResponseStatus.OK, "ignored"));
       return;
     }
+    String receiver = readValue(exchange, document, webhook.receiver());
+    Webhook.KeyOptions key = webhook.key();
     sendRoutes.sendEvent(
         exchange,
-        Utf8.checkName(readValue(exchange, document, webhook.runId()), "The run ID"),
+        key == null
+            ? SendRoutes.addressRun(Utf8.checkName(receiver, "The run ID"), webhook.startWorkflow())
+            : SendRoutes.addressKey(
+                Utf8.checkName(key.prefix() + Utf8.checkName(receiver, "The key"), "The key"),
+                key.buffer()),
         Utf8.checkName(eventName, "The event name"),
-        readValue(exchange, document, webhook.referenceId()),
-        webhook.startWorkflow());
+        readValue(exchange, document, webhook.referenceId()));
   }
 
   private static String readValue(Exchange exchange, String document, Webhook.Source source) {

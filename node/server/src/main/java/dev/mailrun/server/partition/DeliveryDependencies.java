@@ -116,7 +116,7 @@ final class DeliveryDependencies {
     completion.getChildAnswersList().forEach(answer -> recordAnswer(answer.getResult()));
   }
 
-  private void recordAnswer(CommandResult answer) {
+  void recordAnswer(CommandResult answer) {
     recordPosition(answer.getFirstSlot(), answer.getLogPosition());
   }
 

@@ -185,6 +185,11 @@ public final class Partition implements StateMachine.Reloadable {
         dependencies.recordDelivery(command);
       } else if (command.hasCompleteDelivery()) {
         dependencies.recordCompletion(command.getCompleteDelivery());
+      } else if (command.hasMaintainKey()) {
+        command
+            .getMaintainKey()
+            .getReceiptsList()
+            .forEach(receipt -> dependencies.recordAnswer(receipt.getResult()));
       }
       if (leadership != null) {
         leadership.handleEffects(run, command, effects, expiredDeadline);

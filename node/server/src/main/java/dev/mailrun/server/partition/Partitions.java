@@ -69,6 +69,7 @@ public final class Partitions implements StateMachine.Factory {
         leadership -> {
           leadership.addService(new TimerService(leadership));
           leadership.addService(new OutboxService(leadership, router, destinations));
+          leadership.addService(new KeyService(leadership, router));
           leadership.addService(new RetentionService(leadership));
           leadership.addService(new FormatSweep(leadership));
           new ForkVerifier(leadership, router).verifyRemainingDependencies();

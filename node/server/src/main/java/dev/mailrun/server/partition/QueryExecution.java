@@ -65,7 +65,12 @@ public final class QueryExecution {
   }
 
   public void start() {
-    leadership.getReader().confirmLeadership(this::onConfirmation);
+    if (query.hasFindKeyRoutes()) {
+      // A stale route is harmless, and a round to the followers would cost as much as the lookup.
+      onConfirmation(leadership.isActive());
+    } else {
+      leadership.getReader().confirmLeadership(this::onConfirmation);
+    }
   }
 
   /** Ends the query at its next step, with a retryable result, because its caller has left. */

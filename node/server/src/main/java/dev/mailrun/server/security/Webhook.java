@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sender that signs its requests and posts all of them to one URL. A signature covers only the
- * body, so the run ID always comes from the body: a captured request cannot address another run.
+ * body, so the run ID or key always comes from the body: a captured request cannot address another
+ * run.
  *
+ * @param receiver the run ID, or with {@code key} the end of the key
  * @param eventNamesByType the types to accept; if empty, every type is accepted as its own name
  * @param startWorkflow the workflow to start if the run does not exist, or null
  */
 public record Webhook(
     String signatureHeader,
     SignatureVerifier verifier,
-    Source runId,
+    Source receiver,
+    @Nullable KeyOptions key,
     Source eventType,
     Map<String, String> eventNamesByType,
     Source referenceId,
@@ -37,12 +40,18 @@ public record Webhook(
           "signature-header",
           "signature-format",
           "run-id-pointer",
+          "key-pointer",
+          "key-prefix",
+          "buffer",
           "event-name",
           "event-name-pointer",
           "event-types",
           "reference-header",
           "reference-pointer",
           "start-workflow");
+
+  /** How a webhook sends to keys. {@code prefix} keeps the keys of two senders apart. */
+  public record KeyOptions(String prefix, boolean buffer) {}
 
   /** Where a value comes from. */
   public sealed interface Source {}
@@ -89,10 +98,19 @@ public record Webhook(
         throw secret.createError("a secret needs at least " + MIN_SECRET_LENGTH + " characters");
       }
       SettingsFile.Entry startWorkflow = entries.get("start-workflow");
+      boolean sendsToRun = hasFirstOf("run-id-pointer", "key-pointer");
+      for (String setting :
+          sendsToRun ? List.of("key-prefix", "buffer") : List.of("start-workflow")) {
+        if (entries.containsKey(setting)) {
+          throw require(setting)
+              .createError("this setting needs " + (sendsToRun ? "key-pointer" : "run-id-pointer"));
+        }
+      }
       return new Webhook(
           require("signature-header").value(),
           new SignatureVerifier(parseFormat(), secret.value()),
-          parsePointer("run-id-pointer"),
+          parsePointer(sendsToRun ? "run-id-pointer" : "key-pointer"),
+          sendsToRun ? null : parseKeyOptions(),
           hasFirstOf("event-name", "event-name-pointer")
               ? parseConstantName()
               : parsePointer("event-name-pointer"),
@@ -101,6 +119,16 @@ public record Webhook(
               ? new Header(require("reference-header").value())
               : parsePointer("reference-pointer"),
           startWorkflow == null ? null : startWorkflow.value());
+    }
+
+    private KeyOptions parseKeyOptions() {
+      SettingsFile.Entry prefix = entries.get("key-prefix");
+      SettingsFile.Entry buffer = entries.get("buffer");
+      if (buffer != null && !List.of("true", "false").contains(buffer.value())) {
+        throw buffer.createError("expected true or false");
+      }
+      return new KeyOptions(
+          prefix == null ? "" : prefix.value(), buffer != null && buffer.value().equals("true"));
     }
 
     private Constant parseConstantName() {

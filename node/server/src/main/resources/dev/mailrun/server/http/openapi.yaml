@@ -164,6 +164,78 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/keys/{key}/events/{name}:
+    post:
+      operationId: sendEventToKey
+      summary: Send an event to the holder or the subscribers of a key
+      x-right: send
+      security: [{bearer: []}, {urlToken: []}, {}]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - name: name
+          in: path
+          required: true
+          description: The event name.
+          schema: {type: string}
+        - name: Idempotency-Key
+          in: header
+          description: The reference ID in UTF-8. Without any source, the node generates one.
+          schema: {type: string}
+        - name: referenceId
+          in: query
+          description: The reference ID.
+          schema: {type: string}
+        - name: referenceHeader
+          in: query
+          description: The header that holds the reference ID.
+          schema: {type: string}
+        - name: referencePointer
+          in: query
+          description: The JSON pointer to the reference ID in the body.
+          schema: {type: string}
+        - name: buffer
+          in: query
+          description: Queues the event if the key has neither a holder nor a subscriber.
+          schema: {type: boolean}
+        - name: replyWaitMs
+          in: query
+          description: Adds replyState and reply to the answer, and waits up to this long, at most 300,000, for them.
+          schema: {type: integer, minimum: 0}
+      requestBody:
+        description: Up to 1 MiB, stored byte for byte with its content type.
+        content: {"*/*": {}}
+      responses:
+        "202":
+          description: The event is durable, in the holder's mailbox or at the key.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Accepted"}
+        "200":
+          description: The reference ID was seen before, and nothing was added.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Duplicate"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/keys/{key}:
+    get:
+      operationId: describeKey
+      summary: Read a key
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: The key has a holder, a subscriber or a queued event.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Key"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/webhooks/{webhook}:
     post:
       operationId: receiveWebhook
@@ -893,6 +965,12 @@ components:
       required: true
       description: The run.
       schema: {type: string}
+    key:
+      name: key
+      in: path
+      required: true
+      description: The key.
+      schema: {type: string}
     sequence:
       name: sequence
       in: path
@@ -917,7 +995,7 @@ components:
       schema: {type: string}
   responses:
     NotFound:
-      description: The run, event, webhook, node or partition does not exist.
+      description: The run, key, event, webhook, node or partition does not exist.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
@@ -961,6 +1039,7 @@ components:
         code: {type: string}
         detail: {type: string}
         referenceId: {type: string}
+        runId: {type: string, description: The holder of a key that has refused the event.}
     Start:
       type: object
       required: [workflow]
@@ -1033,10 +1112,13 @@ components:
         finished: {type: boolean, description: The partition had already finished this restore.}
     Accepted:
       type: object
-      required: [outcome, sequence]
+      description: Only a send to a key is queued, and then has subscriberCount in place of sequence.
+      required: [outcome]
       properties:
-        outcome: {const: accepted}
+        outcome: {type: string, enum: [accepted, queued]}
+        runId: {type: string, description: The holder of the key.}
         sequence: {type: integer}
+        subscriberCount: {type: integer}
         referenceId: {type: string, description: Present if the node generated it.}
         replyState: {$ref: "#/components/schemas/ReplyState"}
         reply: {}
@@ -1044,9 +1126,11 @@ components:
         replyContentType: {type: string}
     Duplicate:
       type: object
-      required: [outcome, sequence, conflict, runStatus]
+      description: If a key has queued the original and no holder has it, this lacks sequence and runStatus.
+      required: [outcome, conflict]
       properties:
         outcome: {const: duplicate}
+        runId: {type: string, description: The holder of the key that has the original.}
         sequence: {type: integer}
         conflict: {type: boolean, description: The name or payload differs from the original.}
         conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
@@ -1067,6 +1151,13 @@ components:
         reply: {description: Null unless the state is replied and the reply is JSON.}
         replyBase64: {type: string}
         replyContentType: {type: string}
+    Key:
+      type: object
+      required: [holder, subscriberCount, queuedCount]
+      properties:
+        holder: {type: [string, "null"], description: A run ID.}
+        subscriberCount: {type: integer}
+        queuedCount: {type: integer, description: Events that are not yet in the mailboxes of all their receivers.}
     Failure:
       type: object
       required: [type, message]
@@ -1156,6 +1247,14 @@ components:
         deadLetterCount: {type: integer}
         parentRunId: {type: string}
         followUpRunId: {type: string}
+        keys:
+          type: array
+          items:
+            type: object
+            required: [key, subscription]
+            properties:
+              key: {type: string}
+              subscription: {type: boolean}
     RunPage:
       type: object
       required: [runs, nextPageToken]
@@ -1177,6 +1276,8 @@ components:
         completedSteps: {type: array, items: {type: string}}
         resentToRunId: {type: string}
         resentSequence: {type: integer}
+        key: {type: string, description: The key to which the event was sent.}
+        refusedByRunId: {type: string, description: The run that refused an event of a key.}
         acknowledged: {type: boolean}
         payload: {}
         payloadBase64: {type: string}
@@ -1204,6 +1305,8 @@ components:
         completedSteps: {type: array, items: {type: string}}
         resentToRunId: {type: string}
         resentSequence: {type: integer}
+        key: {type: string, description: The key to which the event was sent.}
+        refusedByRunId: {type: string, description: The run that refused an event of a key.}
     DeadLetterPage:
       type: object
       required: [deadLetters, nextPageToken]
@@ -1218,7 +1321,7 @@ components:
         position: {type: integer}
         type:
           type: string
-          enum: [wait, step, marker, scope, loop, close_mailbox, start_child, send_event]
+          enum: [wait, step, marker, scope, loop, close_mailbox, start_child, send_event, key]
         recordedAt: {type: [integer, "null"]}
         outcome: {type: [string, "null"]}
         names: {type: array, items: {type: string}}
@@ -1253,6 +1356,8 @@ components:
         payload: {}
         payloadBase64: {type: string}
         payloadContentType: {type: string}
+        operation: {type: string, enum: [claim, subscribe, release]}
+        key: {type: string}
         encoded: {type: string}
     HistoryPage:
       type: object
@@ -1322,6 +1427,7 @@ components:
         runRetentionMs: {type: integer, minimum: 2000}
         historyRetentionMs: {type: integer, minimum: 1}
         runQuotaBytes: {type: integer, minimum: 1}
+        keyBufferTimeoutMs: {type: integer, minimum: 1}
     Cluster:
       type: object
       required:

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.server.security.SignatureVerifier;
 import dev.mailrun.server.security.Webhook;
@@ -111,6 +112,26 @@ class WebhookRoutesTest {
           .map(command -> command.getSend().getName())
           .isEqualTo(Stream.ofNullable(expectedName).toList());
     }
+  }
+
+  @Test
+  void webhookSendsToTheKeyInItsBody() throws Exception {
+    String settings =
+        SETTINGS
+                .replace("run-id-pointer", "key-pointer")
+                .replace("start-workflow = shipment", "buffer = true")
+            + "shop.key-prefix = shop/";
+    try (var harness =
+        new HttpHarness(HttpSettings.DEFAULTS, NodeSecurity.NONE.withWebhooks(load(settings)))) {
+      harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX);
+
+      assertThat(harness.commands.getFirst().getSend().getKey())
+          .isEqualTo(KeyAddress.newBuilder().setKey("shop/order-17").setBuffer(true).build());
+    }
+    assertThatThrownBy(() -> load(SETTINGS + "shop.buffer = true"))
+        .hasMessageContaining("needs key-pointer");
+    assertThatThrownBy(() -> load(SETTINGS.replace("run-id-pointer", "key-pointer")))
+        .hasMessageContaining("needs run-id-pointer");
   }
 
   @Test

@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -80,6 +81,8 @@ public final class ClusterClient {
       Results.create(RESULT_CODE_UNAVAILABLE, "The caller cancelled the query");
   private static final CommandResult LEADER_OVERLOADED =
       Results.create(RESULT_CODE_OVERLOADED, "The leader of the run's partition is overloaded");
+  private static final CommandResult KEYS_UNSUPPORTED =
+      Results.create(RESULT_CODE_UNAVAILABLE, "Keys need release 0.4.0 on every node");
   private static final long MAX_TIMEOUT_NANOS = DAYS.toNanos(365);
   private static final int ATTEMPTS_WITHOUT_BACKOFF = 3;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
@@ -158,6 +161,8 @@ public final class ClusterClient {
             });
     if (isOrdered) {
       sequencer.submit(command, computeDeadline(timeoutNanos), onResult);
+    } else if (Idempotency.isClientKeySend(command)) {
+      sequencer.submitUnordered(command, computeDeadline(timeoutNanos), onResult);
     } else {
       startCall(
           new Call.OfCommand(command, onResult),
@@ -283,6 +288,13 @@ public final class ClusterClient {
   }
 
   private @Nullable CommandResult admitCommand(Command command, int slot, int precedingSendCount) {
+    RoutingTable table = router.getTable();
+    if (command.getSend().hasKey()
+        && table != null
+        && table.getMap().getStateMachineVersion() < Keys.FIRST_VERSION) {
+      router.refreshMap();
+      return KEYS_UNSUPPORTED;
+    }
     return !closed && getWindow(slot).isFull(loop.getNanoTime())
         ? LEADER_OVERLOADED
         : admitCall(slot, command.getSerializedSize(), precedingSendCount);

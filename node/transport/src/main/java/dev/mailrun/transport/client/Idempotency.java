@@ -1,5 +1,8 @@
 package dev.mailrun.transport.client;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_KEY_NOT_FOUND;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
+
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
@@ -52,6 +55,8 @@ final class Idempotency {
         || !isClientSend(command)
         || command.getCancel().hasParent()
         || command.getTerminate().hasParent()
+        || command.hasClaimKey()
+        || command.hasDeliverKeyEvents()
         || command.hasRestore()
         || command.hasCommit()
         || command.hasFailTask();
@@ -61,6 +66,11 @@ final class Idempotency {
   static boolean isClientSend(Command command) {
     return command.getSend().getTargetInstanceId() == 0
         && command.getSend().getDeliveryStamp() == 0;
+  }
+
+  /** Returns whether the client routes {@code command}. An outbox logs each step of that itself. */
+  static boolean isClientKeySend(Command command) {
+    return command.getSend().hasKey() && isClientSend(command);
   }
 
   /**
@@ -73,13 +83,18 @@ final class Idempotency {
           RESULT_CODE_STARTED,
           RESULT_CODE_ALREADY_EXISTS,
           RESULT_CODE_ACCEPTED,
-          RESULT_CODE_DUPLICATE ->
+          RESULT_CODE_DUPLICATE,
+          RESULT_CODE_QUEUED ->
           true;
       // These depend on the command alone, so every attempt gets them.
       case RESULT_CODE_PAYLOAD_TOO_LARGE, RESULT_CODE_INVALID_ARGUMENT -> true;
       // A send's reference ID is checked first, and a mailbox never reopens. In contrast, an
       // earlier cancellation or termination may be what closed the run.
       case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED -> command.hasSend();
+      // These hold for every attempt with the same address.
+      case RESULT_CODE_KEY_MOVED, RESULT_CODE_KEY_NOT_FOUND -> true;
+      // An attempt expires before the purge of a holder that has stored it.
+      case RESULT_CODE_RUN_NOT_FOUND -> isClientKeySend(command);
       default -> false;
     };
   }

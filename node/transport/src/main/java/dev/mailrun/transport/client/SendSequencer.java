@@ -1,8 +1,17 @@
 package dev.mailrun.transport.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.CodedOutputStream;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.KeyRoute;
+import dev.mailrun.protocol.KeyRoutes;
+import dev.mailrun.protocol.KeyRouting;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Queries;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -10,12 +19,14 @@ import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has one client's sends to one run accepted in the order of their calls.
@@ -25,10 +36,17 @@ import java.util.function.Consumer;
  * only when no attempt of an earlier send can add an event: either the send's answer holds for all
  * its attempts, or its deadline has passed, after which a node refuses the attempt on arrival. An
  * attempt that arrived before then is ahead of every later request in the log, or is never
- * committed. See journal/ordered-sends.md.
+ * committed.
+ *
+ * <p>The sends to a key form one queue, whose requests follow {@link KeyRouting}. A request carries
+ * only sends with one address, so the receiver redirects either all later ones that are new or
+ * none.
  */
 final class SendSequencer {
   private static final int MAX_GROUP_BYTES = 256 << 10;
+
+  /** Keeps a lookup with its key and last reference ID within the size limit of a query. */
+  private static final int MAX_LOOKUP_BYTES = 2 << 10;
 
   /** Starts the attempts of a call. It never completes the call in this frame. */
   interface CallStarter {
@@ -40,6 +58,12 @@ final class SendSequencer {
     final long deadlineNanos;
     final Consumer<CommandResult> callback;
 
+    /** What the next request carries. It is null while the route to a key is unknown. */
+    @Nullable Command attempt;
+
+    /** The final answer, which waits for those of the earlier sends. */
+    @Nullable CommandResult result;
+
     /** When the first attempt that is in doubt was sent, if there is one. */
     OptionalLong doubtStartNanos = OptionalLong.empty();
 
@@ -47,6 +71,7 @@ final class SendSequencer {
       this.command = command;
       this.deadlineNanos = deadlineNanos;
       this.callback = callback;
+      this.attempt = Idempotency.isClientKeySend(command) ? null : command;
     }
 
     boolean isSettledBy(CommandResult result) {
@@ -55,8 +80,24 @@ final class SendSequencer {
               || Idempotency.settlesEarlierAttempt(command, result.getCode()));
     }
 
-    void complete(CommandResult result) {
-      callback.accept(Idempotency.applyDoubt(command, result, doubtStartNanos.isPresent()));
+    /** Ends the send with its answer, or else with {@code failure}. */
+    void complete(CommandResult failure) {
+      callback.accept(
+          result != null
+              ? result
+              : Idempotency.applyDoubt(command, failure, doubtStartNanos.isPresent()));
+    }
+
+    Command getAttempt() {
+      return requireNonNull(attempt);
+    }
+
+    boolean hasReceiverOf(Send other) {
+      Command first = other.getAttempt();
+      return attempt != null
+          && result == null
+          && attempt.getRunId().equals(first.getRunId())
+          && attempt.getSend().getKey().equals(first.getSend().getKey());
     }
   }
 
@@ -64,6 +105,7 @@ final class SendSequencer {
   private final CallStarter starter;
   private final Map<String, ArrayDeque<Send>> queuesByRunId = new HashMap<>();
   private final SendFailures failures;
+  private final KeyRouteCache routes = new KeyRouteCache();
 
   SendSequencer(EventLoop loop, SendFailures failures, CallStarter starter) {
     this.loop = loop;
@@ -86,8 +128,23 @@ final class SendSequencer {
     }
   }
 
+  /** Routes a send to a key without ordering it. */
+  void submitUnordered(Command command, long deadlineNanos, Consumer<CommandResult> callback) {
+    var queue = new ArrayDeque<Send>(1);
+    queue.add(new Send(command, deadlineNanos, callback));
+    startGroup(queue);
+  }
+
   private void startGroup(ArrayDeque<Send> queue) {
     Send first = queue.getFirst();
+    if (first.attempt == null) {
+      KeyRoute route = routes.findRoute(first.command.getRunId());
+      if (route == null) {
+        starter.startCall(new Lookup(queue), first.deadlineNanos, OptionalLong.empty());
+        return;
+      }
+      bindSends(queue, KeyRoutes.newBuilder().addRoutes(route).setIsCommon(true).build());
+    }
     int sendCount = 0;
     int byteCount = 0;
     for (Send send : queue) {
@@ -96,13 +153,84 @@ final class SendSequencer {
       // A start would let a send be accepted behind one that was refused for a missing run.
       boolean startsRun = send.command.getSend().hasStart();
       if (sendCount > 0
-          && (isFull || startsRun || !send.doubtStartNanos.equals(first.doubtStartNanos))) {
+          && (isFull
+              || startsRun
+              || !send.hasReceiverOf(first)
+              || !send.doubtStartNanos.equals(first.doubtStartNanos))) {
         break;
       }
       sendCount++;
     }
     starter.startCall(
         new Group(queue, first, sendCount), first.deadlineNanos, first.doubtStartNanos);
+  }
+
+  /** Gives the first sends of {@code queue}, which have no route, those of a lookup. */
+  private static void bindSends(ArrayDeque<Send> queue, KeyRoutes found) {
+    int maxCount = found.getIsCommon() ? Limits.MAX_FOLLOWING_SENDS + 1 : found.getRoutesCount();
+    Iterator<Send> sends = queue.iterator();
+    for (int index = 0; index < maxCount && sends.hasNext(); index++) {
+      Send send = sends.next();
+      if (send.attempt == null) {
+        send.attempt =
+            KeyRouting.bindSend(send.command, found.getRoutes(found.getIsCommon() ? 0 : index));
+      }
+    }
+  }
+
+  private void failQueue(ArrayDeque<Send> queue, CommandResult result) {
+    Command first = queue.getFirst().command;
+    routes.removeRoute(first.getRunId());
+    if (queuesByRunId.remove(first.getRunId(), queue)) {
+      failures.recordFailure(first, result, loop.getNanoTime());
+    }
+    CommandResult refusal = SendFailures.createRefusalBehind(result);
+    queue.removeFirst().complete(result);
+    queue.forEach(send -> send.complete(refusal));
+  }
+
+  /** Reads the routes of the first sends of a key's queue. */
+  private final class Lookup implements Call {
+    private final ArrayDeque<Send> queue;
+    private final Query query;
+
+    Lookup(ArrayDeque<Send> queue) {
+      this.queue = queue;
+      List<String> referenceIds = new ArrayList<>(1);
+      int byteCount = 0;
+      for (Iterator<Send> sends = queue.iterator();
+          sends.hasNext() && byteCount < MAX_LOOKUP_BYTES; ) {
+        referenceIds.add(sends.next().command.getSend().getReferenceId());
+        byteCount += CodedOutputStream.computeStringSize(1, referenceIds.getLast());
+      }
+      this.query = KeyRouting.createLookup(queue.getFirst().command, referenceIds);
+    }
+
+    @Override
+    public int computeSlot() {
+      return Queries.computeSlot(query);
+    }
+
+    @Override
+    public Request.Builder createRequest(long nowNanos, boolean isProbe) {
+      return Request.newBuilder().setQuery(query);
+    }
+
+    @Override
+    public void complete(Response response, OptionalLong doubtStartNanos) {
+      QueryResult result = response.getQueryResult();
+      if (result.hasKeyRoutes()) {
+        routes.addRoutes(query.getRunId(), result.getKeyRoutes());
+        bindSends(queue, result.getKeyRoutes());
+        startGroup(queue);
+      } else {
+        failQueue(
+            queue,
+            response.hasQueryResult()
+                ? Results.create(result.getCode(), result.getMessage())
+                : response.getResult());
+      }
+    }
   }
 
   /** The first {@code sendCount} sends of a queue, as one call with the deadline of the first. */
@@ -119,15 +247,15 @@ final class SendSequencer {
 
     @Override
     public int computeSlot() {
-      return Slots.computeSlot(first.command.getRunId());
+      return Slots.computeSlot(first.getAttempt().getRunId());
     }
 
     @Override
     public Request.Builder createRequest(long nowNanos, boolean isProbe) {
       Iterator<Send> sends = queue.iterator();
-      Request.Builder request = Request.newBuilder().setCommand(sends.next().command);
+      Request.Builder request = Request.newBuilder().setCommand(sends.next().getAttempt());
       for (int index = 1; index < sendCount; index++) {
-        request.addFollowingSends(sends.next().command.getSend());
+        request.addFollowingSends(sends.next().getAttempt().getSend());
       }
       return request;
     }
@@ -161,38 +289,48 @@ final class SendSequencer {
       if (first.isSettledBy(response.getResult())) {
         completeSettledPrefix(response);
       } else {
-        failQueue(response.getResult());
+        failQueue(queue, response.getResult());
       }
     }
 
     /** A send leaves the queue after its callback, so a send from the callback starts no group. */
     private void completeSettledPrefix(Response response) {
-      first.complete(response.getResult());
-      queue.removeFirst();
+      Iterator<Send> sends = queue.iterator();
+      recordAnswer(sends.next(), response.getResult());
       List<CommandResult> results = response.getFollowingResultsList();
       for (int index = 0; index < Math.min(results.size(), sendCount - 1); index++) {
         CommandResult result = results.get(index);
+        Send send = sends.next();
         // The quota refuses a following send if an earlier one would not fit.
-        if (!queue.getFirst().isSettledBy(result)
+        if (!send.isSettledBy(result)
             || result.getCode() == ResultCode.RESULT_CODE_QUOTA_EXCEEDED) {
           break;
         }
-        queue.getFirst().complete(result);
+        recordAnswer(send, result);
+      }
+      while (!queue.isEmpty() && queue.getFirst().result != null) {
+        queue.getFirst().callback.accept(queue.getFirst().result);
         queue.removeFirst();
       }
       if (queue.isEmpty()) {
-        queuesByRunId.remove(first.command.getRunId());
+        queuesByRunId.remove(first.command.getRunId(), queue);
       } else {
         startGroup(queue);
       }
     }
 
-    private void failQueue(CommandResult result) {
-      queuesByRunId.remove(first.command.getRunId());
-      failures.recordFailure(first.command, result, loop.getNanoTime());
-      CommandResult refusal = SendFailures.createRefusalBehind(result);
-      queue.removeFirst().complete(result);
-      queue.forEach(send -> send.complete(refusal));
+    private void recordAnswer(Send send, CommandResult answer) {
+      Command next =
+          Idempotency.isClientKeySend(send.command)
+              ? KeyRouting.findNextAttempt(send.getAttempt(), answer)
+              : null;
+      if (next == null) {
+        send.result = KeyRouting.addRunId(send.getAttempt(), answer);
+      } else {
+        routes.removeRoute(send.command.getRunId());
+        send.attempt = next;
+        send.doubtStartNanos = OptionalLong.empty();
+      }
     }
   }
 }

@@ -16,7 +16,8 @@ import java.util.Set;
 /** Finds what a node must not have once all runs have closed: due work, and resources in use. */
 public final class IdleCheck {
   private static final Set<Table> DUE_INDEXES =
-      EnumSet.of(Table.TIMERS, Table.RUNNABLE, Table.PARKED, Table.OUTBOX, Table.RETENTION);
+      EnumSet.of(
+          Table.TIMERS, Table.RUNNABLE, Table.PARKED, Table.OUTBOX, Table.RETENTION, Table.KEYS);
   private static final List<String> ZERO_GAUGES =
       List.of(
           "mailrun.read.reserved.bytes",

@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.replay;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Keys;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Locale;
@@ -89,8 +90,15 @@ final class Failures {
           "start of child \"%s\" of workflow \"%s\""
               .formatted(entry.getStartChild().getRunId(), entry.getStartChild().getWorkflow());
       case SEND_EVENT ->
-          "send of \"%s\" to run \"%s\""
-              .formatted(entry.getSendEvent().getName(), entry.getSendEvent().getRunId());
+          entry.getSendEvent().getKey().isEmpty()
+              ? "send of \"%s\" to run \"%s\""
+                  .formatted(entry.getSendEvent().getName(), entry.getSendEvent().getRunId())
+              : "send of \"%s\" to key \"%s\""
+                  .formatted(entry.getSendEvent().getName(), entry.getSendEvent().getKey());
+      case KEY ->
+          "%s with key \"%s\""
+              .formatted(
+                  Keys.formatOperation(entry.getKey().getOperation()), entry.getKey().getKey());
       case BLOCK, KIND_NOT_SET -> "an entry that this SDK version does not know";
     };
   }

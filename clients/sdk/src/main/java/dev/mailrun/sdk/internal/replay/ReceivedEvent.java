@@ -5,6 +5,7 @@ import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.Received;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A view of a recorded event. */
@@ -31,6 +32,11 @@ record ReceivedEvent<T>(
   @Override
   public ReferenceId referenceId() {
     return ReferenceId.of(event.getReferenceId());
+  }
+
+  @Override
+  public Optional<String> key() {
+    return Optional.of(event.getKey()).filter(key -> !key.isEmpty());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyOperation;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
@@ -10,6 +11,7 @@ import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.IfUnclaimed;
 import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.ChildRequest;
@@ -204,6 +206,27 @@ final class ReplayContext implements WorkflowContext {
     markers.recordAction(
         MarkerRecorder.createEntry(
             MarkerKind.MARKER_KIND_CLOSE_EVENT_AT, key.name(), Millis.roundUp(time)));
+  }
+
+  @Override
+  public <T> void sendToKey(String key, EventKey<T> event, T payload, IfUnclaimed ifUnclaimed) {
+    messenger.sendToKey(
+        Names.requireValid("key", key), event, payload, ifUnclaimed == IfUnclaimed.BUFFER);
+  }
+
+  @Override
+  public void claimKey(String key) {
+    KeyCalls.changeKey(cursor, KeyOperation.KEY_OPERATION_CLAIM, key);
+  }
+
+  @Override
+  public void subscribe(String key) {
+    KeyCalls.changeKey(cursor, KeyOperation.KEY_OPERATION_SUBSCRIBE, key);
+  }
+
+  @Override
+  public void releaseKey(String key) {
+    KeyCalls.changeKey(cursor, KeyOperation.KEY_OPERATION_RELEASE, key);
   }
 
   @Override

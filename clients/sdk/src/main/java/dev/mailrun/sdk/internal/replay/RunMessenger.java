@@ -176,24 +176,50 @@ final class RunMessenger implements ScopedState {
     return childrenByKey == null ? null : childrenByKey.get(key);
   }
 
-  long send(String runId, EventKey<?> key, @Nullable Object payload) {
+  /** Returns the recorded entry of a send to the run ID or the key that {@code request} has. */
+  private SendEventEntry recordSend(
+      SendEventEntry.Builder request, EventKey<?> key, @Nullable Object payload) {
     String eventName = key.name();
-    var request =
-        SendEventEntry.newBuilder()
-            .setRunId(runId)
-            .setName(eventName)
-            .setPayload(values.encode("the event payload", payload, key.type().getType()));
+    boolean isToKey = !request.getKey().isEmpty();
+    request
+        .setName(eventName)
+        .setPayload(values.encode("the event payload", payload, key.type().getType()));
     HistoryEntry attempted = HistoryEntry.newBuilder().setSendEvent(request).build();
     HistoryEntry recorded = cursor.peek();
     if (recorded == null) {
+      if (isToKey) {
+        KeyCalls.requireSupport(cursor);
+      }
       values.checkTransfer("the payload of event \"" + eventName + "\"", payload);
       recorded = cursor.resolve(attempted);
     }
     SendEventEntry send = recorded.getSendEvent();
-    if (!send.getRunId().equals(runId) || !send.getName().equals(eventName)) {
+    if (!send.getKey().equals(request.getKey())
+        || !(isToKey || send.getRunId().equals(request.getRunId()))
+        || !send.getName().equals(eventName)) {
       throw cursor.diverge(recorded, Failures.describeCall(attempted));
     }
     cursor.advance();
+    return send;
+  }
+
+  void sendToKey(String key, EventKey<?> event, @Nullable Object payload, boolean buffer) {
+    ResultCode result =
+        recordSend(SendEventEntry.newBuilder().setKey(key).setBuffer(buffer), event, payload)
+            .getResult();
+    if (result == ResultCode.RESULT_CODE_UNKNOWN) {
+      throw new TerminalException(
+          "key \"%s\" may have taken event \"%s\" before the run retention ended"
+              .formatted(key, event.name()));
+    }
+    if (result != ResultCode.RESULT_CODE_ACCEPTED && result != ResultCode.RESULT_CODE_QUEUED) {
+      throw SendRefusedException.forKey(key, event.name(), formatCode(result));
+    }
+  }
+
+  long send(String runId, EventKey<?> key, @Nullable Object payload) {
+    String eventName = key.name();
+    SendEventEntry send = recordSend(SendEventEntry.newBuilder().setRunId(runId), key, payload);
     if (send.getResult() == ResultCode.RESULT_CODE_UNKNOWN) {
       throw new TerminalException(
           "run \"%s\" does not exist, but may have stored event \"%s\" before its retention ended"

@@ -9,11 +9,12 @@ const CAUSES = {
 };
 
 export function createDeadLetterDetail(letter) {
-  const {cause, decodeError, resentToRunId, resentSequence} = letter;
+  const {cause, decodeError, refusedByRunId, resentToRunId, resentSequence} = letter;
   return createElement(
     'div.cause',
     {},
     createElement('p', {}, CAUSES[cause], decodeError != null && createName(decodeError)),
+    refusedByRunId != null && createElement('p', {}, 'Refused by ', createRunLink(refusedByRunId)),
     cause !== 'unread' && createCompletedSteps(letter),
     resentToRunId != null &&
       createElement(

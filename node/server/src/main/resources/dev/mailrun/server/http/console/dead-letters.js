@@ -2,14 +2,24 @@
 
 import {createDeadLetterActions} from './actions.js';
 import {createDeadLetterDetail} from './dead-letter-detail.js';
-import {createElement, createHeading, createName, createRunLink} from './dom.js';
+import {
+  createElement,
+  createHeading,
+  createKeyLink,
+  createName,
+  createRunLink,
+  KEY_RECORD_PREFIX,
+} from './dom.js';
 import {formatTime} from './format.js';
 import {createPagedTable} from './paged-table.js';
 import {createEventPayload} from './payload.js';
 
 export async function createDeadLetterView({reload}) {
   const columns = {
-    Run: (letter) => createRunLink(letter.runId),
+    Run: (letter) =>
+      letter.runId === KEY_RECORD_PREFIX + letter.key
+        ? ['Key ', createKeyLink(letter.key)]
+        : createRunLink(letter.runId),
     Workflow: (letter) => createName(letter.workflow),
     Event: (letter) => [
       createName(letter.name),

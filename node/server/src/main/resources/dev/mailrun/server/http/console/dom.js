@@ -30,6 +30,28 @@ export function isDialogOpen() {
   return document.querySelector('dialog[open]') !== null;
 }
 
+/** Returns a list of terms and their values, without the terms that have none. */
+export function createDefinitions(entries) {
+  return createElement(
+    'dl',
+    {},
+    entries
+      .filter(([, value]) => value)
+      .flatMap(([term, value]) => [createElement('dt', {}, term), createElement('dd', {}, value)]),
+  );
+}
+
+/** The dead letters of a key have this prefix and the key as their run ID. */
+export const KEY_RECORD_PREFIX = 'mailrun:key:';
+
+export function createKeyLink(key) {
+  return createElement('a', {href: getKeyHash(key)}, createName(key));
+}
+
+export function getKeyHash(key) {
+  return `#/keys?${new URLSearchParams({key})}`;
+}
+
 export function createRunLink(runId) {
   return createElement('a', {href: getRunHash(runId)}, createName(runId));
 }
@@ -48,8 +70,8 @@ export function getRunHash(runId) {
 }
 
 const TONES = {
-  good: ['active', 'healthy', 'completed', 'read', 'received', 'accepted', 'started'],
-  info: ['running', 'unread', 'waiting', 'forwarded', 'pending'],
+  good: ['active', 'healthy', 'completed', 'read', 'received', 'accepted', 'started', 'ok'],
+  info: ['running', 'unread', 'waiting', 'forwarded', 'pending', 'queued'],
   warning: ['draining', 'degraded', 'rebalancing', 'parked', 'cancelling', 'timeout', 'retrying'],
   bad: ['dead', 'unavailable', 'failed', 'dead_letter'],
 };

@@ -11,6 +11,7 @@ import {
   createField,
   getRunHash,
 } from './dom.js';
+import {createKeyView} from './key.js';
 import {createRunView} from './run.js';
 import {createRunListView} from './runs.js';
 
@@ -18,6 +19,7 @@ const VIEWS = new Map([
   ['#/cluster', {section: '#/cluster', create: createClusterView}],
   ['#/runs', {section: '#/runs', create: createRunListView}],
   ['#/run', {section: '#/runs', create: createRunView}],
+  ['#/keys', {section: '#/keys', create: createKeyView}],
   ['#/dead-letters', {section: '#/dead-letters', create: createDeadLetterView}],
 ]);
 

@@ -6,8 +6,10 @@ import {
   createBadge,
   createButton,
   createCard,
+  createDefinitions,
   createElement,
   createHeading,
+  createKeyLink,
   createLabelLinks,
   createName,
   createRunLink,
@@ -76,6 +78,8 @@ function createDetails(run) {
     ['Retrying step', run.openWait?.retriedStep && createName(run.openWait.retriedStep)],
     ['Cancellation', run.cancelRequested && 'Requested'],
     ['Timeouts', holds.length > 0 && `held for ${holds.join(' and ')}`],
+    ['Keys', createKeyLinks(run, false)],
+    ['Subscriptions', createKeyLinks(run, true)],
     ['Events', formatNumber(run.eventCount)],
     ['Unread', formatNumber(run.unreadCount)],
     ['Dead letters', formatNumber(run.deadLetterCount)],
@@ -83,17 +87,10 @@ function createDetails(run) {
     ['Parent', run.parentRunId && createRunLink(run.parentRunId)],
     ['Follow-up', run.followUpRunId && createRunLink(run.followUpRunId)],
   ];
-  return createCard(
-    'Details',
-    createElement(
-      'dl',
-      {},
-      details
-        .filter(([, value]) => value)
-        .flatMap(([term, value]) => [
-          createElement('dt', {}, term),
-          createElement('dd', {}, value),
-        ]),
-    ),
-  );
+  return createCard('Details', createDefinitions(details));
+}
+
+function createKeyLinks(run, isSubscription) {
+  const keys = (run.keys ?? []).filter(({subscription}) => subscription === isSubscription);
+  return keys.length > 0 && keys.flatMap(({key}, index) => [index > 0 && ', ', createKeyLink(key)]);
 }

@@ -9,6 +9,7 @@ import {
   createButton,
   createCard,
   createElement,
+  createKeyLink,
   createName,
   createRunLink,
   getTone,
@@ -23,6 +24,12 @@ import {
 } from './payload.js';
 
 const PAGE_SIZE = 200;
+
+const KEY_OPERATIONS = {
+  claim: 'Claim key ',
+  subscribe: 'Subscribe to key ',
+  release: 'Release key ',
+};
 
 export async function createTimeline(run, reload) {
   const mailbox = createSource('events', 'events', run.eventCount);
@@ -156,6 +163,7 @@ function describeEvent(run, event, entries, reload) {
     title: [`#${event.sequence} `, createName(event.name)],
     details: [
       createElement('p.muted', {}, 'Reference ID ', createName(event.referenceId)),
+      event.key != null && createElement('p.muted', {}, 'Sent to key ', createKeyLink(event.key)),
       missedWait &&
         createElement(
           'p.late',
@@ -209,7 +217,18 @@ function describeEntry(run, entry) {
       return {
         ...item,
         state: entry.outcome ?? 'pending',
-        title: ['Send ', createName(entry.name), ' to ', createRunLink(entry.runId)],
+        title: [
+          'Send ',
+          createName(entry.name),
+          entry.key == null ? ' to ' : ' to key ',
+          entry.key == null ? createRunLink(entry.runId) : createKeyLink(entry.key),
+        ],
+      };
+    case 'key':
+      return {
+        ...item,
+        state: entry.outcome ?? 'pending',
+        title: [KEY_OPERATIONS[entry.operation], createKeyLink(entry.key)],
       };
     case 'close_mailbox':
       return {...item, title: `Close the mailbox and read ${entry.events.length} events`};

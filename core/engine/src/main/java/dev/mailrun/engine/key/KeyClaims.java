@@ -1,0 +1,158 @@
+package dev.mailrun.engine.key;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_KEY_MOVED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.KeyReceiver;
+import dev.mailrun.engine.format.KeyRecord;
+import dev.mailrun.engine.format.KeyRecordOrBuilder;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.time.Millis;
+import dev.mailrun.protocol.ClaimKey;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.KeyAnswer;
+import dev.mailrun.protocol.KeyHandover;
+import dev.mailrun.protocol.KeyMember;
+import dev.mailrun.protocol.KeyRoute;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Results;
+import java.util.Map;
+
+/**
+ * Decides claims and subscriptions at the key.
+ *
+ * <p>The key never refuses a run because of another. It names a member that is in the way, the
+ * claimant asks that run, and returns with the proof that it has left. A delayed attempt of a claim
+ * that its run has given up is harmless: it leaves a last holder like any other. A delayed attempt
+ * of a subscription would be counted, so each answer that can end one raises the delivery fence.
+ */
+final class KeyClaims {
+  private static final CommandResult DELIVERY_PENDING =
+      Results.create(RESULT_CODE_UNAVAILABLE, "The key is delivering its queued events");
+  private static final CommandResult TOO_MANY_SUBSCRIBERS =
+      Results.create(RESULT_CODE_QUOTA_EXCEEDED, "The key has too many subscribers");
+
+  private KeyClaims() {}
+
+  static CommandResult applyClaim(Run key, Command command, boolean isNewKey, LogContext context) {
+    ClaimKey claim = command.getClaimKey();
+    if (claim.hasHandover()) {
+      applyHandover(key, claim.getHandover(), context);
+    }
+    return switch (claim.getOperation()) {
+      case KEY_OPERATION_CLAIM -> claimKey(key, claim, context);
+      case KEY_OPERATION_SUBSCRIBE -> subscribe(key, command, isNewKey, context);
+      default -> {
+        KeyRecords.raiseFence(key, claim.getDeliveryStamp());
+        yield Subscribers.endSubscription(key, claim.getMember())
+            ? RunResults.OK
+            : DELIVERY_PENDING;
+      }
+    };
+  }
+
+  private static void applyHandover(Run key, KeyHandover handover, LogContext context) {
+    KeyRecord.Builder state = key.record.getKeyRecordBuilder();
+    if (!state.getHolder().getMember().equals(handover.getMember())) {
+      Subscribers.endSubscription(key, handover.getMember());
+    } else if (handover.getAfterSequence() == state.getCopiedSequence()
+        && !KeyRecords.isHolderReceiving(key)) {
+      KeyReferences.addHandover(key, handover, context);
+      state.setCopiedSequence(handover.getLastSequence());
+      if (!handover.getHasMore()) {
+        KeyRecords.forgetHolder(key);
+      }
+    }
+  }
+
+  private static CommandResult claimKey(Run key, ClaimKey claim, LogContext context) {
+    KeyRecord.Builder state = key.record.getKeyRecordBuilder();
+    if (!state.hasHolder()) {
+      KeyMember subscriber = Subscribers.findSubscriber(key);
+      if (subscriber != null) {
+        // The key has the reference IDs of a subscriber's events.
+        return createQuestion(subscriber, Long.MAX_VALUE);
+      }
+      if (state.getBucketsCount() > 0) {
+        return DELIVERY_PENDING;
+      }
+      state
+          .setHolder(createFirstReceiver(state, claim).setEnd(state.getEndEvent()))
+          .setCopiedSequence(claim.getEventCount())
+          .setHolderDueAt(Millis.addSaturated(context.now(), context.policy().getRunRetentionMs()));
+      KeyRecords.advanceEpoch(key);
+    }
+    return state.getHolder().getMember().equals(claim.getMember())
+            && !KeyRecords.isHolderReceiving(key)
+        ? RunResults.OK
+        : referToHolder(key);
+  }
+
+  private static CommandResult subscribe(
+      Run key, Command command, boolean isNewKey, LogContext context) {
+    ClaimKey claim = command.getClaimKey();
+    KeyRecord.Builder state = key.record.getKeyRecordBuilder();
+    if (state.hasHolder()) {
+      KeyRecords.raiseFence(key, claim.getDeliveryStamp());
+      return referToHolder(key);
+    }
+    int bucket = Subscribers.computeBucket(claim.getMember());
+    Map<KeyMember, KeyReceiver> receivers = Subscribers.loadBucket(key, bucket);
+    KeyReceiver receiver = receivers.get(claim.getMember());
+    if (receiver == null) {
+      int subscriberCount = Subscribers.countSubscribers(key);
+      if (subscriberCount >= Limits.MAX_SUBSCRIBER_COUNT
+          || receivers.size() >= Subscribers.MAX_BUCKET_SIZE) {
+        KeyRecords.raiseFence(key, claim.getDeliveryStamp());
+        return TOO_MANY_SUBSCRIBERS;
+      }
+      boolean getsBuffered = subscriberCount == 0 && state.getBufferedEnd() > state.getFirstEvent();
+      if (getsBuffered && state.getBucketsCount() > 0) {
+        // A subscriber that is leaving may have stored them.
+        return DELIVERY_PENDING;
+      }
+      CommandResult refusal =
+          isNewKey ? null : context.deliveries().checkAcceptance(key, command, context);
+      if (refusal != null) {
+        return refusal;
+      }
+      KeyReceiver.Builder added = createFirstReceiver(state, claim);
+      receiver = (getsBuffered ? added : added.setPosition(added.getStart())).build();
+      receivers.put(claim.getMember(), receiver);
+      Subscribers.storeBucket(key, bucket, receivers);
+      if (subscriberCount == 0) {
+        KeyRecords.advanceEpoch(key);
+      }
+    }
+    return receiver.getPosition() < receiver.getStart() ? DELIVERY_PENDING : RunResults.OK;
+  }
+
+  /** Returns a receiver that gets all buffered events. */
+  private static KeyReceiver.Builder createFirstReceiver(KeyRecord.Builder state, ClaimKey claim) {
+    return KeyReceiver.newBuilder()
+        .setMember(claim.getMember())
+        .setPosition(state.getFirstEvent())
+        .setStart(state.getEndEvent());
+  }
+
+  private static CommandResult referToHolder(Run key) {
+    KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
+    return KeyRecords.isHolderReceiving(key)
+        ? DELIVERY_PENDING
+        : createQuestion(state.getHolder().getMember(), state.getCopiedSequence());
+  }
+
+  private static CommandResult createQuestion(KeyMember member, long copiedSequence) {
+    return CommandResult.newBuilder()
+        .setCode(RESULT_CODE_KEY_MOVED)
+        .setKey(
+            KeyAnswer.newBuilder()
+                .setRoute(KeyRoute.newBuilder().setRun(member))
+                .setCopiedSequence(copiedSequence))
+        .build();
+  }
+}

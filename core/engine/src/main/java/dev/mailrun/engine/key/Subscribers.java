@@ -1,0 +1,126 @@
+package dev.mailrun.engine.key;
+
+import dev.mailrun.engine.format.BucketSummary;
+import dev.mailrun.engine.format.KeyReceiver;
+import dev.mailrun.engine.format.SubscriberBucket;
+import dev.mailrun.engine.item.RunItems;
+import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.KeyMember;
+import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subscribers of a key, each with its own position in the queue. They are stored in buckets by
+ * the slot of their run, so that a subscription or a group of answers rewrites one small item, and
+ * the record has only a summary of each bucket.
+ */
+public final class Subscribers {
+  static final int BUCKET_COUNT = 64;
+
+  /** Bounds an item. Only run IDs that were chosen to share their slots can reach it. */
+  static final int MAX_BUCKET_SIZE = 2_048;
+
+  private Subscribers() {}
+
+  static int computeBucket(KeyMember member) {
+    return Slots.computeSlot(member.getRunId()) / (Slots.COUNT / BUCKET_COUNT);
+  }
+
+  /** Does not count those that only await the events from before their release. */
+  public static int countSubscribers(Run key) {
+    return listSummaries(key).stream().mapToInt(BucketSummary::getSubscriberCount).sum();
+  }
+
+  /** Returns the first event that a subscriber has not answered, or the end of the queue. */
+  static long findMinPosition(Run key) {
+    long position = key.record.getKeyRecordOrBuilder().getEndEvent();
+    for (BucketSummary summary : listSummaries(key)) {
+      position = Math.min(position, summary.getMinPosition());
+    }
+    return position;
+  }
+
+  static List<BucketSummary> listSummaries(Run key) {
+    return key.record.getKeyRecordOrBuilder().getBucketsList();
+  }
+
+  /** Returns a mutable copy of a bucket, in the order of the subscriptions. */
+  static Map<KeyMember, KeyReceiver> loadBucket(Run key, int bucket) {
+    Map<KeyMember, KeyReceiver> receivers = new LinkedHashMap<>();
+    if (listSummaries(key).stream().anyMatch(summary -> summary.getIndex() == bucket)) {
+      StoredMessages.parse(
+              SubscriberBucket.parser(), key.items.get(RunItems.Kind.KEY_SUBSCRIBERS, bucket))
+          .getReceiversList()
+          .forEach(receiver -> receivers.put(receiver.getMember(), receiver));
+    }
+    return receivers;
+  }
+
+  /** Stores a bucket, without the receivers that have reached their end. */
+  static void storeBucket(Run key, int bucket, Map<KeyMember, KeyReceiver> receivers) {
+    receivers
+        .values()
+        .removeIf(receiver -> receiver.hasEnd() && receiver.getPosition() >= receiver.getEnd());
+    List<BucketSummary> summaries = new ArrayList<>(listSummaries(key));
+    summaries.removeIf(summary -> summary.getIndex() == bucket);
+    if (receivers.isEmpty()) {
+      key.items.delete(RunItems.Kind.KEY_SUBSCRIBERS, bucket);
+    } else {
+      SubscriberBucket item =
+          SubscriberBucket.newBuilder().addAllReceivers(receivers.values()).build();
+      key.items.put(RunItems.Kind.KEY_SUBSCRIBERS, bucket, item.toByteArray());
+      summaries.add(summarizeBucket(bucket, item));
+      summaries.sort(Comparator.comparingInt(BucketSummary::getIndex));
+    }
+    key.record.getKeyRecordBuilder().clearBuckets().addAllBuckets(summaries);
+  }
+
+  private static BucketSummary summarizeBucket(int bucket, SubscriberBucket item) {
+    int subscriberCount = 0;
+    long minPosition = Long.MAX_VALUE;
+    for (KeyReceiver receiver : item.getReceiversList()) {
+      subscriberCount += receiver.hasEnd() ? 0 : 1;
+      minPosition = Math.min(minPosition, receiver.getPosition());
+    }
+    return BucketSummary.newBuilder()
+        .setIndex(bucket)
+        .setReceiverCount(item.getReceiversCount())
+        .setSubscriberCount(subscriberCount)
+        .setMinPosition(minPosition)
+        .build();
+  }
+
+  /**
+   * Addresses no later event to {@code member}. Returns whether it has answered all earlier ones.
+   */
+  static boolean endSubscription(Run key, KeyMember member) {
+    int bucket = computeBucket(member);
+    Map<KeyMember, KeyReceiver> receivers = loadBucket(key, bucket);
+    KeyReceiver receiver = receivers.get(member);
+    if (receiver != null && !receiver.hasEnd()) {
+      receivers.put(
+          member,
+          receiver.toBuilder().setEnd(key.record.getKeyRecordOrBuilder().getEndEvent()).build());
+      storeBucket(key, bucket, receivers);
+    }
+    return !receivers.containsKey(member);
+  }
+
+  /** Returns any subscriber, or null. */
+  static @Nullable KeyMember findSubscriber(Run key) {
+    return listSummaries(key).stream()
+        .filter(summary -> summary.getSubscriberCount() > 0)
+        .limit(1)
+        .flatMap(summary -> loadBucket(key, summary.getIndex()).values().stream())
+        .filter(receiver -> !receiver.hasEnd())
+        .map(KeyReceiver::getMember)
+        .findFirst()
+        .orElse(null);
+  }
+}

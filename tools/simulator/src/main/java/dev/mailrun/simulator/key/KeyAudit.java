@@ -1,0 +1,171 @@
+package dev.mailrun.simulator.key;
+
+import dev.mailrun.engine.restore.RunRowReader;
+import dev.mailrun.protocol.AcknowledgeDeadLetter;
+import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.DeadLetter;
+import dev.mailrun.protocol.GetEvent;
+import dev.mailrun.protocol.KeyDescription;
+import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.ListDeadLetters;
+import dev.mailrun.protocol.ListEvents;
+import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.TerminateRun;
+import dev.mailrun.simulator.cluster.SimulatedCluster;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.workload.Operator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Waits until the runs and keys of a {@link KeyWorkload} are at rest, and reads their events. */
+public final class KeyAudit {
+  private static final String RECEIVER_ID = "dead-letter-receiver";
+
+  private final SimulatedCluster cluster;
+  private final Operator operator;
+  private final KeyWorkload workload;
+
+  public KeyAudit(SimulatedCluster cluster, Operator operator, KeyWorkload workload) {
+    this.cluster = cluster;
+    this.operator = operator;
+    this.workload = workload;
+  }
+
+  public void waitUntilRunsClose() {
+    cluster.waitUntil("every request is answered", workload::isIdle, Operator.TIMEOUT);
+    for (String runId : workload.listRunIds()) {
+      cluster.waitUntil(
+          runId + " closes",
+          () -> operator.describeRun(runId).getClosedAt() != 0,
+          Operator.TIMEOUT);
+    }
+  }
+
+  /** Returns the dead letters of keys. */
+  public List<DeadLetter> listDeadLetters() {
+    List<DeadLetter> letters = new ArrayList<>();
+    QueryResult page = QueryResult.getDefaultInstance();
+    do {
+      page =
+          operator.executeQuery(
+              Query.newBuilder()
+                  .setListDeadLetters(ListDeadLetters.newBuilder().setCursor(page.getNextCursor()))
+                  .build());
+      letters.addAll(page.getDeadLettersList());
+    } while (page.hasNextCursor());
+    letters.removeIf(letter -> !Keys.isRecordId(letter.getRunId()));
+    return letters;
+  }
+
+  /** Checks {@code ledger} once the keys are empty, and then resolves their dead letters. */
+  public void checkEvents(KeyLedger ledger) {
+    waitUntilRunsClose();
+    for (String key : KeyWorkload.KEYS) {
+      cluster.waitUntil(
+          key + " has no subscriber and no event", () -> isEmpty(key), Operator.TIMEOUT);
+    }
+    Map<String, List<MailboxEvent>> eventsByRunId = new LinkedHashMap<>();
+    workload.listRunIds().forEach(runId -> eventsByRunId.put(runId, listEvents(runId)));
+    List<DeadLetter> letters = listDeadLetters();
+    new KeyChecker(ledger, workload.claimantIds, eventsByRunId, letters).check();
+    resolveDeadLetters(letters);
+  }
+
+  private boolean isEmpty(String key) {
+    KeyDescription description = operator.executeQuery(Keys.createDescribe(key)).getKey();
+    return description.getSubscriberCount() == 0 && description.getQueuedCount() == 0;
+  }
+
+  private List<MailboxEvent> listEvents(String runId) {
+    List<MailboxEvent> events = new ArrayList<>();
+    QueryResult page;
+    do {
+      page =
+          operator.executeQuery(
+              Query.newBuilder()
+                  .setRunId(runId)
+                  .setListEvents(ListEvents.newBuilder().setAfterSequence(events.size()))
+                  .build());
+      events.addAll(page.getEventsList());
+    } while (page.getHasMore());
+    return events;
+  }
+
+  /** Re-sends the first, and acknowledges the others. */
+  private void resolveDeadLetters(List<DeadLetter> letters) {
+    if (letters.isEmpty()) {
+      return;
+    }
+    DeadLetter first = letters.getFirst();
+    var resend =
+        ResendDeadLetter.newBuilder()
+            .setSequence(first.getEvent().getSequence())
+            .setTargetRunId(RECEIVER_ID)
+            .setStartWorkflow("without-worker")
+            .setRequestToken(1);
+    operator.executeCommands(
+        Stream.of(
+            Command.newBuilder().setRunId(first.getRunId()).setResendDeadLetter(resend).build()));
+    operator.executeCommands(
+        letters.stream()
+            .skip(1)
+            .map(
+                letter ->
+                    Command.newBuilder()
+                        .setRunId(letter.getRunId())
+                        .setAcknowledgeDeadLetter(
+                            AcknowledgeDeadLetter.newBuilder()
+                                .setSequence(letter.getEvent().getSequence()))
+                        .build()));
+    if (!readPayload(RECEIVER_ID, 1).equals(expectPayload(first)) || !listDeadLetters().isEmpty()) {
+      throw new Violation(
+          "KEY-DEAD-LETTERS", "the re-send of " + first + " or an acknowledgement had no effect");
+    }
+    operator.executeCommands(
+        Stream.of(
+            Command.newBuilder()
+                .setRunId(RECEIVER_ID)
+                .setTerminate(TerminateRun.getDefaultInstance())
+                .build()));
+  }
+
+  private String readPayload(String runId, long sequence) {
+    Query query =
+        Query.newBuilder()
+            .setRunId(runId)
+            .setGetEvent(GetEvent.newBuilder().setSequence(sequence))
+            .build();
+    return operator.executeQuery(query).getEvents(0).getPayload().getData().toStringUtf8().strip();
+  }
+
+  private static String expectPayload(DeadLetter letter) {
+    String name = letter.getEvent().getName();
+    return name.startsWith(KeyWorkflows.NOTE_PREFIX)
+        ? name.substring(name.lastIndexOf('/') + 1)
+        : letter.getEvent().getReferenceId();
+  }
+
+  /** Returns whether a node stores a row of any key. */
+  public boolean hasKeyRows() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      var reader = new RunRowReader(node.getStore(), List.of(SlotRange.ALL));
+      for (BackupChunk chunk = reader.readChunk();
+          chunk.getRowsCount() > 0;
+          chunk = reader.readChunk()) {
+        if (chunk.getRowsList().stream().anyMatch(row -> Keys.isRecordId(row.getRunId()))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,2 @@
+/** The workload of claims, subscriptions and sends to keys, and its checker. */
+package dev.mailrun.simulator.key;
