@@ -80,6 +80,14 @@ class BenchTest {
   }
 
   @Test
+  void timesAndChecksRunsWithSequentialCommits() throws Exception {
+    var result = runBench("--steps-rate=20", "--backlog-events=5");
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(result.json().at("/steps.sendToResultMs/samples").asLong()).isEqualTo(40);
+    assertThat(result.json().at("/backlogRun.eventsPerSecond/samples").asLong()).isPositive();
+  }
+
+  @Test
   void reportsSendsThatWaitedForAConnection() throws Exception {
     var result = runBench("--interface=http", "--http-threads=1", "--http-connections=1");
     assertThat(result.exitCode()).as(result.output()).isZero();

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
@@ -82,6 +83,7 @@ final class Benchmark {
   private final int stormRunCount;
   private final List<StormMeter> stormMeters = new ArrayList<>();
   private final UnrelatedTimeouts unrelatedTimeouts;
+  private final PipelineLoad pipelines;
   private long warmupQueuedCount;
 
   Benchmark(Context context, LoadOptions options, Sender sender) {
@@ -106,6 +108,7 @@ final class Benchmark {
     timeline = new Timeline(plan.getTotalSeconds());
     unrelatedTimeouts = new UnrelatedTimeouts(context.client, workload.prefix(), context.timeout);
     hotTimeline = new Timeline(plan.getTotalSeconds());
+    pipelines = new PipelineLoad(context, options, workload);
   }
 
   void run(
@@ -123,7 +126,11 @@ final class Benchmark {
     Optional<PreloadVerifier> preload = createPreloadVerifier(context, verifier);
     Runnable load =
         () -> {
-          generateLoad(clock, clusterMeters, nodeMeter);
+          try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            CompletableFuture<Void> pipelineLoad = pipelines.startLoad(clock, executor);
+            generateLoad(clock, clusterMeters, nodeMeter);
+            pipelineLoad.join();
+          }
           long originMillis = clock.originEpochMicros() / 1_000;
           preload.ifPresent(
               checks ->
@@ -160,6 +167,7 @@ final class Benchmark {
 
   private PhaseClock prepareRuns() {
     trackingRuns.startRuns(context.timeout);
+    pipelines.startRuns(dispatcher);
     PreloadManifest manifest = context.manifest;
     double millisPerRequest = manifest == null ? startLiveRuns() : adoptLiveRuns(manifest);
     long startMillis = options.startAtMillis;

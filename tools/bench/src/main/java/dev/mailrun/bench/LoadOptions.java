@@ -108,6 +108,18 @@ final class LoadOptions {
   double hotRunRate;
 
   @Option(
+      names = "--steps-rate",
+      paramLabel = "N",
+      description = "Additional sends per second that ten sequential steps follow (default: 0).")
+  double stepsRate;
+
+  @Option(
+      names = "--backlog-events",
+      paramLabel = "N",
+      description = "Also time one run after another that reads N stored events (default: 0).")
+  int backlogEventCount;
+
+  @Option(
       names = "--storm-runs",
       paramLabel = "N",
       description = "Additional runs whose waits share one deadline (default: ${DEFAULT-VALUE}).")
@@ -241,6 +253,8 @@ final class LoadOptions {
     requireRange("--busy-runs", busyRunCount, 1, 10_000);
     requireRange("--rate", rate, 0, MAX_RATE);
     requireRange("--hot-run-rate", hotRunRate, 0, MAX_RATE);
+    requireRange("--steps-rate", stepsRate, 0, 100_000);
+    requireRange("--backlog-events", backlogEventCount, 0, 50_000);
     requireRange("--surge-rate", surgeRate, 0, MAX_RATE);
     requireRange("--duplicates", duplicateFraction, 0, 1);
     requireRange("--skew", skew, 0, 1);
@@ -263,6 +277,11 @@ final class LoadOptions {
       previousSecond = offset.toSeconds();
     }
     requireRange("The number of runs per shard", estimateRunCount(), 1, MAX_RUN_COUNT);
+    requireRange(
+        "The number of sends of --steps-rate per shard",
+        stepsRate / shardCount * (double) warmup.plus(duration).toSeconds(),
+        0,
+        10_000_000);
     if (!prefix.matches("[\\w.-]{1,100}")) {
       throw new IllegalArgumentException("--prefix must be 1 to 100 letters, digits, _, . or -");
     }

@@ -32,8 +32,12 @@ public final class ExampleWorkflows {
           Void.class,
           (context, input) -> JourneyWorkflow.runPlainLoop(context));
 
+  public static final WorkflowDefinition<PipelineWorkflow.Input> PIPELINE =
+      WorkflowDefinition.of(
+          PipelineWorkflow.NAME, PipelineWorkflow.Input.class, new PipelineWorkflow());
+
   public static final List<WorkflowDefinition<?>> ALL =
-      List.of(SHIPMENT, WAIT_SEQUENCE, SCRIPT, TRACKING, JOURNEY, PLAIN_JOURNEY);
+      List.of(SHIPMENT, WAIT_SEQUENCE, SCRIPT, TRACKING, JOURNEY, PLAIN_JOURNEY, PIPELINE);
 
   private ExampleWorkflows() {}
 }

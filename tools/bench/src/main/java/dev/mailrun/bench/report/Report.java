@@ -43,6 +43,8 @@ public final class Report {
       addLatency("timeouts.deadlineToRecordMs", "timeout.recorded");
       addLatency("timeouts.deadlineToHandlerMs", "timeout.handled");
       addLatency("unrelatedTimeouts.deadlineToCloseMs", "unrelated.closed");
+      addLatency("steps.sendToResultMs", "steps.sendToResult");
+      addBacklogRun();
       addClockOffset();
       AgedFigures.addRows(summary, figures);
     }
@@ -228,6 +230,18 @@ public final class Report {
     addLatency(name + ".liveAckMs", name + ".ack");
     addLatency(name + ".liveSendToHandlerMs", name + ".sendToHandler");
     addLatency(name + ".purge.liveAckMs", name + ".purge.ack");
+  }
+
+  private void addBacklogRun() {
+    Histogram micros = summary.getHistogram("backlog.sendToResult");
+    long eventMicros = 1_000_000 * summary.getMaximum("backlog.events");
+    if (micros.getTotalCount() > 0) {
+      figures
+          .putObject("backlogRun.eventsPerSecond")
+          .put("median", eventMicros / micros.getValueAtPercentile(50))
+          .put("min", eventMicros / micros.getMaxValue())
+          .put("samples", micros.getTotalCount());
+    }
   }
 
   private void addClockOffset() {
