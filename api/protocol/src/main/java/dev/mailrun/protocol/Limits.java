@@ -52,6 +52,12 @@ public final class Limits {
    */
   public static final int MIN_SUPPORTED_VERSION = 3;
 
+  /** The most events of one HTTP batch. */
+  public static final int MAX_BATCH_EVENTS = 1000;
+
+  /** The largest request body of an HTTP batch. */
+  public static final int MAX_BATCH_BYTES = 4 << 20;
+
   /** The most sends that one request carries after its first. */
   public static final int MAX_FOLLOWING_SENDS = 767;
 

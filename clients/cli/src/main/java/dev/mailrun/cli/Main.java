@@ -14,6 +14,7 @@ import dev.mailrun.cli.client.ReplyCommand;
 import dev.mailrun.cli.client.RestoreCommand;
 import dev.mailrun.cli.client.ResumeCommand;
 import dev.mailrun.cli.client.RunActionCommand;
+import dev.mailrun.cli.client.SendBatchCommand;
 import dev.mailrun.cli.client.SendCommand;
 import dev.mailrun.cli.client.StartCommand;
 import dev.mailrun.cli.client.TimeoutsCommand;
@@ -64,6 +65,7 @@ public final class Main {
           new Subcommand("demo", DemoCommand.class),
           new Subcommand("start", StartCommand.class),
           new Subcommand("send", SendCommand.class),
+          new Subcommand("send-batch", SendBatchCommand.class),
           new Subcommand("reply", ReplyCommand.class),
           new Subcommand("describe", DescribeCommand.class),
           new Subcommand("key", KeyCommand.class),

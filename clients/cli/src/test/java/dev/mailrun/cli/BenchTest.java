@@ -88,6 +88,14 @@ class BenchTest {
   }
 
   @Test
+  void passesWithHttpBatches() throws Exception {
+    var result =
+        runBench("--interface=http", "--json-payloads", "--http-batch=3", "--hot-run-rate=300");
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(result.json().at("/hotRun/acked").asLong()).isPositive();
+  }
+
+  @Test
   void reportsSendsThatWaitedForAConnection() throws Exception {
     var result = runBench("--interface=http", "--http-threads=1", "--http-connections=1");
     assertThat(result.exitCode()).as(result.output()).isZero();

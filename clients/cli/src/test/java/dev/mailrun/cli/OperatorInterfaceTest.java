@@ -252,6 +252,10 @@ class OperatorInterfaceTest {
     contract.check(http.post("/v1/runs/api/events/payment?referenceId=r&replyWaitMs=1", ""), 200);
     contract.check(http.get("/v1/runs/api/events/1/reply"), 200);
     contract.check(http.send("missing", "a", "r", ""), 404);
+    String events =
+        "{'runId':'api','name':'payment','referenceId':'r'},{'runId':'api','name':'b'},{}";
+    contract.check(
+        http.post("/v1/events", ("{'events':[" + events + "]}").replace('\'', '"')), 200);
     contract.check(http.post("/v1/webhooks/missing", ""), 404);
     contract.check(http.post("/v1/keys/api/events/scan", "1"), 404);
     contract.check(http.post("/v1/keys/api/events/scan?buffer=true&referenceId=r", "1"), 202);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.sdk.ConnectionOptions;
@@ -119,6 +120,11 @@ class SecuredClusterTest {
         assertThat(reply.get()).contains("202 Accepted");
       }
       assertThat(run("read", "describe", "gateway").output()).contains("50 accepted");
+
+      String batch = "{\"events\": [{\"runId\": \"gateway\", \"name\": \"a\"}]}";
+      assertThat(http.post("/v1/events", batch).summary()).isEqualTo("401 unauthenticated");
+      JsonNode results = http.post("/v1/events?token=" + readToken("send"), batch).json();
+      assertThat(results.at("/results/0/sequence").asInt()).isEqualTo(51);
     } finally {
       gateway.destroy();
     }

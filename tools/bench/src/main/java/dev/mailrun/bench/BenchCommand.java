@@ -13,6 +13,7 @@ import dev.mailrun.bench.report.LocalNodeMeter;
 import dev.mailrun.bench.report.Report;
 import dev.mailrun.bench.report.Summary;
 import dev.mailrun.bench.report.UsageMeter;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.sdk.MailrunClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -138,6 +139,11 @@ public final class BenchCommand implements Callable<Integer> {
     load.validate();
     LoadOptions.requireRange("--http-threads", cluster.httpThreadCount, 1, 256);
     LoadOptions.requireRange("--http-connections", cluster.httpConnectionCount, 1, 100_000);
+    LoadOptions.requireRange("--http-batch", cluster.httpBatchSize, 0, Limits.MAX_BATCH_EVENTS);
+    if (cluster.httpBatchSize > 0 && !(usesHttp() && hasJsonPayloads())) {
+      throw new IllegalArgumentException(
+          "--http-batch requires --interface http, and --json-payloads for the workload short");
+    }
     if (load.kind == WorkloadKind.WEBHOOK && cluster.access.getCaFile() == null) {
       throw new IllegalArgumentException("--workload webhook uses TLS, and requires --ca-file");
     }
@@ -146,19 +152,28 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  private boolean usesHttp() {
+    return cluster.sendInterface == null
+        ? load.kind == WorkloadKind.WEBHOOK
+        : cluster.sendInterface == ClusterOptions.Interface.http;
+  }
+
+  private boolean hasJsonPayloads() {
+    return load.jsonPayloads || load.kind != WorkloadKind.SHORT;
+  }
+
   private void runBenchmark(Benchmark.Context context) throws IOException {
     try (var http =
         new HttpSender(
             cluster.createHttpOptions(),
             cluster.httpThreadCount,
             cluster.httpConnectionCount,
-            load.jsonPayloads || load.kind != WorkloadKind.SHORT)) {
+            hasJsonPayloads())) {
       http.setKeepAlive(!cluster.closesHttpConnections);
-      Sender sender =
-          cluster.sendInterface == ClusterOptions.Interface.http
-                  || load.kind == WorkloadKind.WEBHOOK
-              ? http
-              : Sender.usingSdk(context.client());
+      Sender sender = usesHttp() ? http : Sender.usingSdk(context.client());
+      if (cluster.httpBatchSize > 0) {
+        sender = http.createBatchSender(cluster.httpBatchSize);
+      }
       UsageMeter serverCpu =
           cluster.serverPids.isEmpty()
               ? UsageMeter.ofMetrics(() -> http.fetchFromAllNodes("/metrics"))

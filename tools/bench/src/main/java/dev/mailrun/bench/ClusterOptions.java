@@ -1,5 +1,6 @@
 package dev.mailrun.bench;
 
+import org.jspecify.annotations.Nullable;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.transport.netty.Addresses;
@@ -38,14 +39,20 @@ final class ClusterOptions {
   @Option(
       names = "--interface",
       paramLabel = "sdk|http",
-      description = "How events are sent (default: ${DEFAULT-VALUE}).")
-  Interface sendInterface = Interface.sdk;
+      description = "How events are sent (default: http for the workload webhook, else sdk).")
+  @Nullable Interface sendInterface;
 
   @Option(
       names = "--http-connections",
       paramLabel = "N",
       description = "The most HTTP connections, over all nodes (default: ${DEFAULT-VALUE}).")
   int httpConnectionCount = 8_192;
+
+  @Option(
+      names = "--http-batch",
+      paramLabel = "N",
+      description = "Send up to N events in each HTTP request (default: 0, for single sends).")
+  int httpBatchSize;
 
   @Option(names = "--http-close", description = "Open a new connection for each HTTP send.")
   boolean closesHttpConnections;

@@ -25,7 +25,7 @@ final class PipeliningScenario {
   private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
   private static final int RUN_COUNT = 3;
   private static final int SENDS_PER_RUN = 120;
-  private static final String EVENT_NAME = "scan";
+  static final String EVENT_NAME = "scan";
 
   private PipeliningScenario() {}
 
@@ -39,11 +39,17 @@ final class PipeliningScenario {
     simulation.auditRuns().forEach((id, state) -> checkOrder(simulation.history.getRun(id), state));
   }
 
-  private static void planRun(Simulation simulation) {
+  /** Starts a run that reads no event, and stays open for the whole scenario. */
+  static RunHistory startIdleRun(Simulation simulation) {
     Instant end = Instant.ofEpochMilli(simulation.scheduler.getNowMillis()).plus(DURATION);
     RunHistory run =
         simulation.history.addRun(List.of(Operation.Wait.of("never", WaitOptions.deadline(end))));
     simulation.clients.start(run, ScriptedWorkflow.NAME);
+    return run;
+  }
+
+  private static void planRun(Simulation simulation) {
+    RunHistory run = startIdleRun(simulation);
     Gateway client = simulation.cluster.getClients().getFirst();
     Duration timeout = Duration.ofMillis(simulation.random.nextInt(200, 3_000));
     long sendNanos = simulation.scheduler.getNowNanos();
@@ -55,15 +61,19 @@ final class PipeliningScenario {
     }
   }
 
-  private static void sendOnce(
-      Gateway gateway, RunHistory run, String referenceId, Duration timeout) {
+  static Command createSend(RunHistory run, String referenceId) {
     ByteString data = ByteString.copyFromUtf8(SendAttempt.createPayload(EVENT_NAME, referenceId));
     SendEvent.Builder send =
         SendEvent.newBuilder()
             .setName(EVENT_NAME)
             .setReferenceId(referenceId)
             .setPayload(Payload.newBuilder().setData(data).setContentType("text/plain"));
-    Command command = Command.newBuilder().setRunId(run.getRunId()).setSend(send).build();
+    return Command.newBuilder().setRunId(run.getRunId()).setSend(send).build();
+  }
+
+  private static void sendOnce(
+      Gateway gateway, RunHistory run, String referenceId, Duration timeout) {
+    Command command = createSend(run, referenceId);
     SendAttempt attempt = run.recordSendInvoked(EVENT_NAME, referenceId);
     gateway.execute(
         client ->

@@ -67,6 +67,7 @@ enum Scenario {
   DEPARTING_BUILDS(DispatchScenarios::parkAfterEveryBuild),
   ADDED_CATCH(DispatchScenarios::addCatchAfterRestart),
   PIPELINING(PipeliningScenario::run),
+  BATCHES(BatchScenario::run),
   LABELS(LabelScenario::run),
   REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),

@@ -184,6 +184,10 @@ public final class ApiClient implements AutoCloseable {
     return JSON.readTree(document);
   }
 
+  static JsonNode parseJson(String document) throws IOException {
+    return JSON.readTree(document);
+  }
+
   public static String formatJson(JsonNode json) {
     try {
       return JSON.writeValueAsString(json);

@@ -34,6 +34,10 @@ abstract class ClientCommand implements Callable<Integer> {
 
   abstract void printText(JsonNode answer, PrintWriter output);
 
+  int selectExitCode(JsonNode answer) {
+    return ExitCode.OK;
+  }
+
   boolean isJsonOutput() {
     return json;
   }
@@ -54,7 +58,7 @@ abstract class ClientCommand implements Callable<Integer> {
         printRetryNotice();
         return client.hasSentChange() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.FAILED;
       }
-      return ExitCode.OK;
+      return selectExitCode(answer);
     } catch (ApiException e) {
       if (isJsonOutput()) {
         output.println(PrintableText.escape(ApiClient.formatJson(e.getProblem())));

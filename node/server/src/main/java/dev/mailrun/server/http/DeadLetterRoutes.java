@@ -89,7 +89,7 @@ final class DeadLetterRoutes {
     if (result.getSequence() == 0) {
       throw Problem.fromResult(result.getCode(), result.getMessage());
     }
-    return SendRoutes.describeSend(result, "");
+    return new SendAnswer(result, "", false).toResponse();
   }
 
   private static String readOptionalName(JsonBody body, String field) {

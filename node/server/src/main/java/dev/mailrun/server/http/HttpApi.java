@@ -39,6 +39,11 @@ public final class HttpApi {
     }
 
     @Override
+    public void submitBatch(List<Command> sends, Consumer<List<CommandResult>> callback) {
+      client.submitBatch(sends, timeout.toNanos(), callback);
+    }
+
+    @Override
     public boolean isOverloaded(String runId) {
       return client.isOverloaded(runId);
     }

@@ -160,12 +160,10 @@ final class HttpServer {
 
   /** Adds Retry-After to a retryable refusal. Other responses only inform its value. */
   void adviseRetry(Response response) {
-    HttpResponseStatus status = response.getStatus();
-    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
-        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+    if (response.isRetryable()) {
       response.addHeader(
           HttpHeaderNames.RETRY_AFTER, Integer.toString(retryAdvisor.scheduleRetry()));
-    } else if (status.codeClass() == HttpStatusClass.SUCCESS) {
+    } else if (response.getStatus().codeClass() == HttpStatusClass.SUCCESS) {
       retryAdvisor.recordSuccess();
     }
   }

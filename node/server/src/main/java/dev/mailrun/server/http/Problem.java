@@ -8,10 +8,12 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.protocol.ResultCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -81,21 +83,25 @@ public final class Problem extends RuntimeException {
     return this;
   }
 
-  Response toResponse() {
+  HttpResponseStatus getStatus() {
+    return status;
+  }
+
+  void writeFields(JsonGenerator json) throws IOException {
     String message = getMessage();
-    String detail = message == null || message.isEmpty() ? code.replace('_', ' ') : message;
-    byte[] document =
-        Json.writeObject(
-            json -> {
-              json.writeStringField("title", status.reasonPhrase());
-              json.writeNumberField("status", status.code());
-              json.writeStringField("code", code);
-              json.writeStringField("detail", detail);
-              for (Map.Entry<String, String> member : members.entrySet()) {
-                json.writeStringField(member.getKey(), member.getValue());
-              }
-            });
-    var response = new Response(status, "application/problem+json", document);
+    json.writeStringField("title", status.reasonPhrase());
+    json.writeNumberField("status", status.code());
+    json.writeStringField("code", code);
+    json.writeStringField(
+        "detail", message == null || message.isEmpty() ? code.replace('_', ' ') : message);
+    for (Map.Entry<String, String> member : members.entrySet()) {
+      json.writeStringField(member.getKey(), member.getValue());
+    }
+  }
+
+  Response toResponse() {
+    var response =
+        new Response(status, "application/problem+json", Json.writeObject(this::writeFields));
     headers.forEach(response::addHeader);
     if (status.equals(UNAUTHORIZED)) {
       response.addHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

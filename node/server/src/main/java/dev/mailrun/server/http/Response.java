@@ -17,10 +17,12 @@ public final class Response {
   private final HttpResponseStatus status;
   private final byte[] body;
   private final StringBuilder head = new StringBuilder(192);
+  private boolean retryable;
 
   public Response(HttpResponseStatus status, CharSequence contentType, byte[] body) {
     this.status = status;
     this.body = body;
+    this.retryable = isRetryable(status);
     head.append("HTTP/1.1 ").append(status.code()).append(' ').append(status.reasonPhrase());
     head.append("\r\nx-content-type-options: nosniff\r\ncontent-length: ").append(body.length);
     addHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
@@ -36,6 +38,21 @@ public final class Response {
       throw new IllegalArgumentException("The header " + name + " has an invalid character");
     }
     head.append("\r\n").append(name.toString()).append(": ").append(value.toString());
+    return this;
+  }
+
+  static boolean isRetryable(HttpResponseStatus status) {
+    return status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+        || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE);
+  }
+
+  /** Returns whether the client should repeat the request, or a part of it, after a delay. */
+  boolean isRetryable() {
+    return retryable;
+  }
+
+  Response markRetryable() {
+    retryable = true;
     return this;
   }
 

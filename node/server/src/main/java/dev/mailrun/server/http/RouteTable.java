@@ -24,6 +24,7 @@ final class RouteTable {
     var sendRoutes = new SendRoutes(runs);
     return Stream.of(
             sendRoutes.getRoutes(),
+            new BatchRoutes(runs).getRoutes(),
             new WebhookRoutes(webhooks, sendRoutes).getRoutes(),
             new RunCommandRoutes(runs).getRoutes(),
             new TimeoutHoldRoutes(runs).getRoutes(),

@@ -4,6 +4,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -12,6 +13,9 @@ import java.util.function.Consumer;
  */
 public interface RunService {
   void submit(Command command, Consumer<CommandResult> callback);
+
+  /** Has the sends to each run or key accepted in their order, which the results also have. */
+  void submitBatch(List<Command> sends, Consumer<List<CommandResult>> callback);
 
   /** Returns whether {@link #submit} would now refuse a command for {@code runId} as OVERLOADED. */
   boolean isOverloaded(String runId);

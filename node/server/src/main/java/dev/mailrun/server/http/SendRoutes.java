@@ -1,24 +1,15 @@
 package dev.mailrun.server.http;
 
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
-
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonPointer;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
@@ -124,96 +115,16 @@ final class SendRoutes {
             .setAwaitsReply(ReplyWaits.isRequested(exchange));
     runs.submit(
         address.apply(send),
-        exchange.guard(result -> answerSend(exchange, result, referenceId, generated)));
+        exchange.guard(
+            result -> answerSend(exchange, new SendAnswer(result, referenceId, generated))));
   }
 
-  private static boolean isStored(CommandResult result) {
-    return switch (result.getCode()) {
-      case RESULT_CODE_ACCEPTED, RESULT_CODE_QUEUED, RESULT_CODE_DUPLICATE -> true;
-      default -> false;
-    };
-  }
-
-  private void answerSend(
-      Exchange exchange, CommandResult result, String referenceId, boolean generated) {
-    String generatedId = generated ? referenceId : null;
-    if (result.hasReplyAddress() && ReplyWaits.isRequested(exchange)) {
-      ReplyWaits.answerSend(
-          runs, exchange, result, reply -> describeStoredEvent(result, generatedId, reply));
-    } else if (isStored(result) && generated) {
-      exchange.respond(describeStoredEvent(result, generatedId, _ -> {}));
+  private void answerSend(Exchange exchange, SendAnswer answer) {
+    if (answer.result().hasReplyAddress() && ReplyWaits.isRequested(exchange)) {
+      ReplyWaits.answerSend(runs, exchange, answer.result(), answer::describeStoredEvent);
     } else {
-      exchange.respond(describeSend(result, referenceId));
+      exchange.respond(answer.toResponse());
     }
-  }
-
-  static Response describeSend(CommandResult result, String referenceId) {
-    return switch (result.getCode()) {
-      case RESULT_CODE_QUEUED -> describeStoredEvent(result, null, _ -> {});
-      case RESULT_CODE_ACCEPTED -> {
-        if (result.hasKey()) {
-          yield describeStoredEvent(result, null, _ -> {});
-        }
-        String body = "{\"outcome\":\"accepted\",\"sequence\":" + result.getSequence() + "}";
-        yield new Response(
-            HttpResponseStatus.ACCEPTED,
-            HttpHeaderValues.APPLICATION_JSON,
-            body.getBytes(StandardCharsets.US_ASCII));
-      }
-      case RESULT_CODE_DUPLICATE -> describeStoredEvent(result, null, _ -> {});
-      default -> {
-        Problem problem =
-            Problem.fromResult(result.getCode(), result.getMessage())
-                .withMember("referenceId", referenceId);
-        yield (result.hasKey() ? problem.withMember("runId", result.getKey().getRunId()) : problem)
-            .toResponse();
-      }
-    };
-  }
-
-  /** Writes the outcome of a send whose event is in a mailbox, or else at its key. */
-  private static void writeStored(JsonGenerator json, CommandResult result) throws IOException {
-    if (result.getSequence() == 0) {
-      json.writeStringField("outcome", "queued");
-      json.writeNumberField("subscriberCount", result.getKey().getSubscriberCount());
-    } else {
-      json.writeStringField("outcome", "accepted");
-      writeLocation(json, result);
-    }
-  }
-
-  private static void writeLocation(JsonGenerator json, CommandResult result) throws IOException {
-    if (!result.getKey().getRunId().isEmpty()) {
-      json.writeStringField("runId", result.getKey().getRunId());
-    }
-    if (result.getSequence() != 0) {
-      json.writeNumberField("sequence", result.getSequence());
-    }
-  }
-
-  /** The duplicate of a generated ID is the node's own retry, so the sender sees "accepted". */
-  private static Response describeStoredEvent(
-      CommandResult result, @Nullable String generatedId, Json.FieldWriter moreFields) {
-    boolean isDuplicate =
-        result.getCode() == ResultCode.RESULT_CODE_DUPLICATE && generatedId == null;
-    return Response.json(
-        isDuplicate ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED,
-        json -> {
-          if (isDuplicate) {
-            json.writeStringField("outcome", "duplicate");
-            writeLocation(json, result);
-            RunJson.writeConflict(json, result);
-            if (result.getRunStatusValue() != 0) {
-              RunJson.writeStatus(json, "runStatus", result.getRunStatus());
-            }
-          } else {
-            writeStored(json, result);
-          }
-          if (generatedId != null) {
-            json.writeStringField("referenceId", generatedId);
-          }
-          moreFields.write(json);
-        });
   }
 
   /** A source that the URL names takes precedence over the header Idempotency-Key. */

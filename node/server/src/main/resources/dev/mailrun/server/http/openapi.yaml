@@ -236,6 +236,34 @@ paths:
               schema: {$ref: "#/components/schemas/Key"}
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    post:
+      operationId: sendBatch
+      summary: Send up to 1,000 events, in 4 MiB
+      description: >-
+        A batch is not atomic. Its events for one run or key are accepted in their order. An error
+        other than internal_error in place of the results means that no event was sent.
+      x-right: send
+      security: [{bearer: []}, {urlToken: []}, {}]
+      parameters:
+        - name: buffer
+          in: query
+          description: Queues the events for keys that have no holder or subscriber.
+          schema: {type: boolean}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Batch"}
+      responses:
+        "200":
+          description: A result for each event, in order. Retry-After is present if one has status 429 or 503.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BatchResults"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/webhooks/{webhook}:
     post:
       operationId: receiveWebhook
@@ -1110,6 +1138,44 @@ components:
       properties:
         endSlot: {type: integer}
         finished: {type: boolean, description: The partition had already finished this restore.}
+    Batch:
+      type: object
+      required: [events]
+      properties:
+        events: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BatchEvent"}}
+    BatchEvent:
+      type: object
+      description: It has exactly one of runId and key.
+      required: [name]
+      properties:
+        runId: {type: string}
+        key: {type: string}
+        name: {type: string}
+        referenceId: {type: string, description: The node generates one if it is absent.}
+        payload: {description: "Any JSON value of up to 1 MiB, stored as written. The default is null."}
+        headers: {type: object, maxProperties: 0}
+    BatchResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+    BatchResult:
+      type: object
+      description: The status of a single send, and the fields of its Accepted, Duplicate or Problem.
+      required: [status]
+      properties:
+        status: {type: integer}
+        outcome: {type: string, enum: [accepted, queued, duplicate]}
+        runId: {type: string}
+        sequence: {type: integer}
+        subscriberCount: {type: integer}
+        referenceId: {type: string}
+        conflict: {type: boolean}
+        conflictUnknown: {const: true}
+        runStatus: {$ref: "#/components/schemas/RunStatus"}
+        title: {type: string}
+        code: {type: string}
+        detail: {type: string}
     Accepted:
       type: object
       description: Only a send to a key is queued, and then has subscriberCount in place of sequence.

@@ -114,6 +114,14 @@ final class HttpHarness implements RunService, AutoCloseable {
   }
 
   @Override
+  public void submitBatch(List<Command> sends, Consumer<List<CommandResult>> callback) {
+    commands.addAll(sends);
+    List<CommandResult> results =
+        sends.stream().map(_ -> requireNonNullElse(nextResults.poll(), commandResult)).toList();
+    loop.execute(() -> callback.accept(results));
+  }
+
+  @Override
   public boolean isOverloaded(String runId) {
     return runId.equals(OVERLOADED_RUN_ID);
   }

@@ -22,6 +22,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -141,34 +142,81 @@ public final class ClusterClient {
   public void submit(
       Command request, long callNanos, long timeoutNanos, Consumer<CommandResult> callback) {
     Command command = Idempotency.addRetryIdentity(request, random);
-    int byteCount = command.getSerializedSize();
     boolean isOrdered = settings.ordersSends() && command.hasSend();
     int slot = Slots.computeSlot(command.getRunId());
-    CommandWindow window = getWindow(slot);
     CommandResult refusal =
         isOrdered ? admitOrderedSend(command, slot, callNanos) : admitCommand(command, slot, 0);
     if (refusal != null) {
       loop.execute(() -> callback.accept(refusal));
       return;
     }
-    window.addCommand();
-    Consumer<CommandResult> onResult =
-        releaseOnResult(
-            byteCount,
-            result -> {
-              window.removeCommand();
-              callback.accept(result);
-            });
+    Consumer<CommandResult> onResult = trackCommand(command, slot, callback);
     if (isOrdered) {
       sequencer.submit(command, computeDeadline(timeoutNanos), onResult);
     } else if (Idempotency.isClientKeySend(command)) {
-      sequencer.submitUnordered(command, computeDeadline(timeoutNanos), onResult);
+      sequencer.submitQueue(List.of(command), computeDeadline(timeoutNanos), List.of(onResult));
     } else {
       startCall(
           new Call.OfCommand(command, onResult),
           computeDeadline(timeoutNanos),
           OptionalLong.empty());
     }
+  }
+
+  /**
+   * Submits sends, and passes their results to {@code callback} in the same order. Those for one
+   * run or key are accepted in that order, and are not ordered relative to any other call.
+   */
+  public void submitBatch(
+      List<Command> sends, long timeoutNanos, Consumer<List<CommandResult>> callback) {
+    if (sends.isEmpty()) {
+      loop.execute(() -> callback.accept(List.of()));
+      return;
+    }
+    var batch = new SendBatch(sends, callback);
+    long deadlineNanos = computeDeadline(timeoutNanos);
+    for (List<Integer> indexes : batch.groupIndexesByRunId()) {
+      submitBatchQueue(batch, indexes, deadlineNanos);
+    }
+  }
+
+  private void submitBatchQueue(SendBatch batch, List<Integer> indexes, long deadlineNanos) {
+    int slot = Slots.computeSlot(batch.getSend(indexes.getFirst()).getRunId());
+    List<Command> admitted = new ArrayList<>(indexes.size());
+    List<Consumer<CommandResult>> callbacks = new ArrayList<>(indexes.size());
+    CommandResult refusalBehind = null;
+    for (int index : indexes) {
+      Command send = Idempotency.addRetryIdentity(batch.getSend(index), random);
+      CommandResult refusal =
+          refusalBehind != null ? refusalBehind : admitCommand(send, slot, admitted.size());
+      if (refusal == null) {
+        admitted.add(send);
+        callbacks.add(trackCommand(send, slot, result -> batch.setResult(index, result)));
+      } else {
+        loop.execute(() -> batch.setResult(index, refusal));
+        if (refusalBehind == null && Results.isRetryable(refusal)) {
+          refusalBehind = SendFailures.createRefusalBehind(refusal);
+        }
+      }
+    }
+    if (!admitted.isEmpty()) {
+      sequencer.submitQueue(admitted, deadlineNanos, callbacks);
+    }
+  }
+
+  /**
+   * Counts an admitted command in its partition's window, and returns the callback that ends it.
+   */
+  private Consumer<CommandResult> trackCommand(
+      Command command, int slot, Consumer<CommandResult> callback) {
+    CommandWindow window = getWindow(slot);
+    window.addCommand();
+    return releaseOnResult(
+        command.getSerializedSize(),
+        result -> {
+          window.removeCommand();
+          callback.accept(result);
+        });
   }
 
   /** Returns whether a command for {@code runId} would now get OVERLOADED without an attempt. */

@@ -128,10 +128,16 @@ final class SendSequencer {
     }
   }
 
-  /** Routes a send to a key without ordering it. */
-  void submitUnordered(Command command, long deadlineNanos, Consumer<CommandResult> callback) {
-    var queue = new ArrayDeque<Send>(1);
-    queue.add(new Send(command, deadlineNanos, callback));
+  /**
+   * Orders {@code commands}, which have one run ID, only among themselves. Their callbacks run in
+   * that order.
+   */
+  void submitQueue(
+      List<Command> commands, long deadlineNanos, List<Consumer<CommandResult>> callbacks) {
+    var queue = new ArrayDeque<Send>(commands.size());
+    for (int index = 0; index < commands.size(); index++) {
+      queue.add(new Send(commands.get(index), deadlineNanos, callbacks.get(index)));
+    }
     startGroup(queue);
   }
 

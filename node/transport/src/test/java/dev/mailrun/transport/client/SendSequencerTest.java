@@ -68,10 +68,48 @@ class SendSequencerTest {
 
   private void submitSends(String runId, int firstIndex, int endIndex) {
     for (int index = firstIndex; index < endIndex; index++) {
-      var send = SendEvent.newBuilder().setName("a").setReferenceId(Integer.toString(index));
-      Command command = Command.newBuilder().setRunId(runId).setSend(send).build();
-      client.submit(command, SECONDS.toNanos(10), result -> results.add(result.getCode()));
+      client.submit(createSend(runId, index, "a"), SECONDS.toNanos(10), result -> results.add(result.getCode()));
     }
+  }
+
+  private static Command createSend(String runId, int index, String name) {
+    var send = SendEvent.newBuilder().setName(name).setReferenceId(Integer.toString(index));
+    return Command.newBuilder().setRunId(runId).setSend(send).build();
+  }
+
+  private void submitBatch(Command... sends) {
+    client.submitBatch(
+        List.of(sends),
+        SECONDS.toNanos(10),
+        batch -> batch.forEach(result -> results.add(result.getCode())));
+  }
+
+  @Test
+  void aSendOfABatchDoesNotOvertakeOneThatExceedsTheClientsMemory() {
+    client = createClient(new ClusterClient.Settings(List.of("node:1"), "", 100, 200));
+
+    submitBatch(
+        createSend("run", 0, "a"),
+        createSend("run", 1, "a".repeat(200)),
+        createSend("other", 2, "a"),
+        createSend("run", 3, "a"));
+    cluster.advanceMillis(1_000);
+
+    assertThat(results)
+        .containsExactly(RESULT_CODE_ACCEPTED, RESULT_CODE_OVERLOADED, RESULT_CODE_ACCEPTED, RESULT_CODE_OVERLOADED);
+    assertThat(acceptedIndexes).containsExactlyInAnyOrder(0, 2);
+  }
+
+  @Test
+  void aFailureInABatchAffectsNoOtherBatch() {
+    resultByIndex = index -> index == 0 ? RESULT_CODE_DISK_FULL : RESULT_CODE_ACCEPTED;
+
+    submitBatch(createSend("run", 0, "a"), createSend("run", 1, "a"));
+    submitBatch(createSend("run", 2, "a"));
+    cluster.advanceMillis(1_000);
+
+    assertThat(results).containsExactly(RESULT_CODE_DISK_FULL, RESULT_CODE_DISK_FULL, RESULT_CODE_ACCEPTED);
+    assertThat(acceptedIndexes).containsExactly(2);
   }
 
   @Test

@@ -25,12 +25,15 @@ import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /**
  * Sends each event as one HTTP request to a random node. Like a load balancer, it avoids a node for
@@ -77,6 +80,11 @@ public final class HttpSender implements Sender, AutoCloseable {
     }
   }
 
+  /** Returns a sender that posts up to {@code batchSize} events in each request of this one. */
+  public Sender createBatchSender(int batchSize) {
+    return new HttpBatchSender(this, loops.getFirst(), batchSize);
+  }
+
   public void setKeepAlive(boolean enabled) {
     keepAlive = enabled;
   }
@@ -88,18 +96,39 @@ public final class HttpSender implements Sender, AutoCloseable {
 
   @Override
   public CompletableFuture<SendResult> send(Event.Content content, IntConsumer onRetryAfter) {
-    Node node = selectNode();
+    return execute(
+        node -> createSendRequest(node, content),
+        onRetryAfter,
+        HttpSender::parseReply,
+        refusal -> refusal);
+  }
 
+  /** Posts the JSON of a batch. Each of its {@code eventCount} results throws if it is unknown. */
+  CompletableFuture<List<Supplier<SendResult>>> sendBatch(
+      ByteBuf body, int eventCount, IntConsumer onRetryAfter) {
+    return execute(
+        node -> createRequest(node, HttpMethod.POST, "/v1/events", body),
+        onRetryAfter,
+        reply -> parseBatchReply(reply, eventCount),
+        refusal -> Collections.nCopies(eventCount, () -> refusal));
+  }
+
+  private <T> CompletableFuture<T> execute(
+      Function<Node, FullHttpRequest> request,
+      IntConsumer onRetryAfter,
+      Function<Reply, T> parser,
+      Function<SendResult, T> onConnectFailure) {
+    Node node = selectNode();
     return node.pools
         .get(ThreadLocalRandom.current().nextInt(node.pools.size()))
-        .execute(() -> createSendRequest(node, content))
+        .execute(() -> request.apply(node))
         .handle(
             (reply, failure) -> {
               if (failure != null) {
-                return refuse(node, failure);
+                return onConnectFailure.apply(refuse(node, failure));
               }
               onRetryAfter.accept(reply.retryAfterSeconds());
-              return parseReply(reply);
+              return parser.apply(reply);
             });
   }
 
@@ -166,16 +195,34 @@ public final class HttpSender implements Sender, AutoCloseable {
     return new SendResult.Refused(ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()));
   }
 
-  /** Throws for every reply that is neither an acknowledgement nor a known refusal. */
-  private static SendResult parseReply(Reply reply) {
-    JsonNode body;
+  private static JsonNode parseBody(Reply reply) {
     try {
-      body = MAPPER.readTree(reply.body());
+      return MAPPER.readTree(reply.body());
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static SendResult parseReply(Reply reply) {
+    return parseAnswer(reply.status(), parseBody(reply));
+  }
+
+  private static List<Supplier<SendResult>> parseBatchReply(Reply reply, int eventCount) {
+    if (reply.status() != 200) {
+      SendResult refusal = parseReply(reply);
+      return Collections.nCopies(eventCount, () -> refusal);
+    }
+    List<Supplier<SendResult>> results = new ArrayList<>(eventCount);
+    for (JsonNode answer : parseBody(reply).path("results")) {
+      results.add(() -> parseAnswer(answer.path("status").asInt(), answer));
+    }
+    return results;
+  }
+
+  /** Throws for every answer that is neither an acknowledgement nor a known refusal. */
+  private static SendResult parseAnswer(int status, JsonNode body) {
     long sequence = body.path("sequence").asLong();
-    return switch (reply.status()) {
+    return switch (status) {
       case 202 -> new SendResult.Accepted(sequence);
       case 200 ->
           new SendResult.Duplicate(
