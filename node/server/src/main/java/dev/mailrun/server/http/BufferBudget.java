@@ -32,7 +32,9 @@ final class BufferBudget {
     }
 
     void remove(HttpConnection connection) {
-      totalBytes -= requireNonNullElse(bytesByConnection.remove(connection), 0L);
+      if (totalBytes > 0) {
+        totalBytes -= requireNonNullElse(bytesByConnection.remove(connection), 0L);
+      }
     }
 
     void evictFirst() {

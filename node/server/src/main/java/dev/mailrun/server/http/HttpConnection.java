@@ -295,7 +295,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     responseBytes = reserved.getBodyBytes();
     server.countResponse(reserved.getStatus());
     server.adviseRetry(reserved);
-    reserved.addHeader(HttpHeaderNames.DATE, server.getDate());
     if (!keepAlive) {
       reserved.addHeader(CONNECTION, HttpHeaderValues.CLOSE);
     } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
@@ -304,7 +303,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean includesBody = request == null || !request.method().equals(HttpMethod.HEAD);
     var _ =
         channel
-            .writeAndFlush(reserved.encodeMessage(channel.alloc(), includesBody))
+            .writeAndFlush(reserved.encodeMessage(channel.alloc(), server.getDate(), includesBody))
             .addListener(write -> onResponseWritten(write.isSuccess()));
     updateEvictable();
   }

@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
-import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Instant;
@@ -53,7 +52,7 @@ final class HttpServer {
   private int connectionCount;
   private int longPollCount;
   private long coarseNanoTime;
-  private AsciiString date = AsciiString.EMPTY_STRING;
+  private String date = "";
 
   HttpServer(
       EventLoop loop,
@@ -152,7 +151,7 @@ final class HttpServer {
   void tick(long nowNanos) {
     retryAdvisor.advanceTime(nowNanos - coarseNanoTime);
     coarseNanoTime = nowNanos;
-    date = AsciiString.of(DateFormatter.format(Date.from(Instant.now())));
+    date = DateFormatter.format(Date.from(Instant.now()));
     for (HttpConnection connection : List.copyOf(waitingConnections)) {
       connection.checkTimeout(nowNanos);
     }
@@ -201,7 +200,7 @@ final class HttpServer {
     return coarseNanoTime;
   }
 
-  AsciiString getDate() {
+  String getDate() {
     return date;
   }
 }

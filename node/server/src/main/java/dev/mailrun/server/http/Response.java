@@ -11,21 +11,42 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 
 /**
  * A complete answer to one request. An instance is sent once. It encodes itself, because Netty's
- * encoder costs a gateway 8% more CPU (journal/gateway.md).
+ * encoder costs a gateway 8% more CPU.
  */
 public final class Response {
-  private final HttpResponseStatus status;
+  private static final String HEAD_END = "\r\n\r\n";
+
+  private final Head head;
   private final byte[] body;
-  private final StringBuilder head = new StringBuilder(192);
+  private String extraHeaders = "";
   private boolean retryable;
 
+  /** The encoded status line and first headers, which any number of responses can share. */
+  static final class Head {
+    private final HttpResponseStatus status;
+    private final byte[] bytes;
+
+    Head(HttpResponseStatus status, CharSequence contentType) {
+      this.status = status;
+      String text =
+          "HTTP/1.1 "
+              + status.code()
+              + " "
+              + status.reasonPhrase()
+              + "\r\nx-content-type-options: nosniff"
+              + formatHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
+      this.bytes = text.getBytes(ISO_8859_1);
+    }
+  }
+
   public Response(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-    this.status = status;
+    this(new Head(status, contentType), body);
+  }
+
+  Response(Head head, byte[] body) {
+    this.head = head;
     this.body = body;
-    this.retryable = isRetryable(status);
-    head.append("HTTP/1.1 ").append(status.code()).append(' ').append(status.reasonPhrase());
-    head.append("\r\nx-content-type-options: nosniff\r\ncontent-length: ").append(body.length);
-    addHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
+    this.retryable = isRetryable(head.status);
   }
 
   /** Returns a JSON object with the fields that {@code fields} writes. */
@@ -34,11 +55,15 @@ public final class Response {
   }
 
   public Response addHeader(CharSequence name, CharSequence value) {
+    extraHeaders += formatHeader(name, value);
+    return this;
+  }
+
+  private static String formatHeader(CharSequence name, CharSequence value) {
     if (HttpHeaderValidationUtil.validateValidHeaderValue(value) >= 0) {
       throw new IllegalArgumentException("The header " + name + " has an invalid character");
     }
-    head.append("\r\n").append(name.toString()).append(": ").append(value.toString());
-    return this;
+    return "\r\n" + name + ": " + value;
   }
 
   static boolean isRetryable(HttpResponseStatus status) {
@@ -57,17 +82,19 @@ public final class Response {
   }
 
   HttpResponseStatus getStatus() {
-    return status;
+    return head.status;
   }
 
   int getBodyBytes() {
     return body.length;
   }
 
-  ByteBuf encodeMessage(ByteBufAllocator allocator, boolean includesBody) {
-    byte[] headBytes = head.append("\r\n\r\n").toString().getBytes(ISO_8859_1);
+  ByteBuf encodeMessage(ByteBufAllocator allocator, String date, boolean includesBody) {
+    byte[] lastHeaders =
+        ("\r\ncontent-length: " + body.length + "\r\ndate: " + date + extraHeaders + HEAD_END)
+            .getBytes(ISO_8859_1);
     int bodyBytes = includesBody ? body.length : 0;
-    ByteBuf message = allocator.ioBuffer(headBytes.length + bodyBytes);
-    return message.writeBytes(headBytes).writeBytes(body, 0, bodyBytes);
+    ByteBuf message = allocator.ioBuffer(head.bytes.length + lastHeaders.length + bodyBytes);
+    return message.writeBytes(head.bytes).writeBytes(lastHeaders).writeBytes(body, 0, bodyBytes);
   }
 }

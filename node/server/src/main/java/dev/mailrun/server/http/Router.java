@@ -25,7 +25,9 @@ final class Router {
     Route route = findRoute(request.method(), target.segments());
     var exchange = new Exchange(route, target, request.headers(), responder);
     accessControl.checkAccess(exchange);
-    route.checkQueryParameters(target.parameters().keySet());
+    if (!target.parameters().isEmpty()) {
+      route.checkQueryParameters(target.parameters().keySet());
+    }
     route.admission().accept(exchange);
     return exchange;
   }

@@ -14,14 +14,13 @@ import java.nio.charset.StandardCharsets;
  * @param generated whether the node chose {@code referenceId}
  */
 record SendAnswer(CommandResult result, String referenceId, boolean generated) {
+  private static final Response.Head ACCEPTED_HEAD =
+      new Response.Head(HttpResponseStatus.ACCEPTED, HttpHeaderValues.APPLICATION_JSON);
 
   Response toResponse() {
     if (result.getCode() == ResultCode.RESULT_CODE_ACCEPTED && !generated && !result.hasKey()) {
       String body = "{\"outcome\":\"accepted\",\"sequence\":" + result.getSequence() + "}";
-      return new Response(
-          HttpResponseStatus.ACCEPTED,
-          HttpHeaderValues.APPLICATION_JSON,
-          body.getBytes(StandardCharsets.US_ASCII));
+      return new Response(ACCEPTED_HEAD, body.getBytes(StandardCharsets.US_ASCII));
     }
     return isStored() ? describeStoredEvent(_ -> {}) : createProblem().toResponse();
   }

@@ -29,6 +29,10 @@ public final class TokenTable implements Authorizer {
   private static final int TOKEN_BYTES = 32;
   private static final Pattern ENTRY = Pattern.compile("sha256:([0-9a-f]{64})\\s+(.+)");
 
+  /** Every HTTP request hashes a token, and creating a digest takes longer than using it. */
+  private static final ThreadLocal<MessageDigest> DIGESTS =
+      ThreadLocal.withInitial(TokenTable::createDigest);
+
   private final Map<String, Set<Permission>> permissionsByHash = new HashMap<>();
 
   private TokenTable() {}
@@ -100,9 +104,12 @@ public final class TokenTable implements Authorizer {
   }
 
   private static String hashToken(String token) {
+    return HexFormat.of().formatHex(DIGESTS.get().digest(token.getBytes(UTF_8)));
+  }
+
+  private static MessageDigest createDigest() {
     try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      return HexFormat.of().formatHex(digest.digest(token.getBytes(UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every Java platform provides SHA-256", e);
     }

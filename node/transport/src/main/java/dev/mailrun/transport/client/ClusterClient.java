@@ -23,10 +23,8 @@ import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -106,7 +104,8 @@ public final class ClusterClient {
   private final Set<Operation> pendingOperations = new LinkedHashSet<>();
   private final SendFailures sendFailures;
   private final SendSequencer sequencer;
-  private final Map<Integer, CommandWindow> windowsByPartitionIndex = new HashMap<>();
+  private final List<CommandWindow> windowsByPartitionIndex = new ArrayList<>();
+  private final CommandWindow windowWithoutMap = new CommandWindow();
   private @Nullable Runnable onIdle;
   private int pendingCount;
   private long pendingBytes;
@@ -226,8 +225,14 @@ public final class ClusterClient {
 
   private CommandWindow getWindow(int slot) {
     RoutingTable table = router.getTable();
-    return windowsByPartitionIndex.computeIfAbsent(
-        table == null ? -1 : table.getPartitionIndex(slot), index -> new CommandWindow());
+    if (table == null) {
+      return windowWithoutMap;
+    }
+    int index = table.getPartitionIndex(slot);
+    while (windowsByPartitionIndex.size() <= index) {
+      windowsByPartitionIndex.add(new CommandWindow());
+    }
+    return windowsByPartitionIndex.get(index);
   }
 
   /**

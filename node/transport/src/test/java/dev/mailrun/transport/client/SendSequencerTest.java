@@ -68,7 +68,10 @@ class SendSequencerTest {
 
   private void submitSends(String runId, int firstIndex, int endIndex) {
     for (int index = firstIndex; index < endIndex; index++) {
-      client.submit(createSend(runId, index, "a"), SECONDS.toNanos(10), result -> results.add(result.getCode()));
+      client.submit(
+          createSend(runId, index, "a"),
+          SECONDS.toNanos(10),
+          result -> results.add(result.getCode()));
     }
   }
 
@@ -96,7 +99,11 @@ class SendSequencerTest {
     cluster.advanceMillis(1_000);
 
     assertThat(results)
-        .containsExactly(RESULT_CODE_ACCEPTED, RESULT_CODE_OVERLOADED, RESULT_CODE_ACCEPTED, RESULT_CODE_OVERLOADED);
+        .containsExactly(
+            RESULT_CODE_ACCEPTED,
+            RESULT_CODE_OVERLOADED,
+            RESULT_CODE_ACCEPTED,
+            RESULT_CODE_OVERLOADED);
     assertThat(acceptedIndexes).containsExactlyInAnyOrder(0, 2);
   }
 
@@ -108,7 +115,8 @@ class SendSequencerTest {
     submitBatch(createSend("run", 2, "a"));
     cluster.advanceMillis(1_000);
 
-    assertThat(results).containsExactly(RESULT_CODE_DISK_FULL, RESULT_CODE_DISK_FULL, RESULT_CODE_ACCEPTED);
+    assertThat(results)
+        .containsExactly(RESULT_CODE_DISK_FULL, RESULT_CODE_DISK_FULL, RESULT_CODE_ACCEPTED);
     assertThat(acceptedIndexes).containsExactly(2);
   }
 
