@@ -13,7 +13,6 @@ import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.storage.recordlog.RecordLogStore;
 import dev.mailrun.transport.netty.NettyEventLoop;
-import dev.mailrun.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -60,11 +59,13 @@ public final class NodeProcess implements AutoCloseable {
       String httpListenAddress,
       HttpSettings http,
       NodeSecurity security,
-      Duration warmUp) {}
+      Duration warmUp,
+      int coreCount) {}
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final StoreDirectory storeDirectory;
+  private final NodeLoops loops;
   private final NettyEventLoop loop;
   private final Node node;
 
@@ -73,8 +74,8 @@ public final class NodeProcess implements AutoCloseable {
     storeDirectory = new StoreDirectory(settings.dataDirectory());
     var descriptors = FileDescriptorLimits.readFromProcess();
     NodeEnvironment.Storage storage = openStorage(settings, descriptors.getMaxStoreFiles());
-    loop = new NettyEventLoop("mailrun-loop", this::halt);
-    loop.setMaxConnectionsPerPort(descriptors.getMaxConnectionsPerPort());
+    loops = new NodeLoops(settings.coreCount(), descriptors.getMaxConnectionsPerPort(), this::halt);
+    loop = loops.getNodeLoop();
     if (descriptors.getMaxConnectionsPerPort() < settings.http().maxConnections()) {
       LOG.warn(
           "The limit of {} open files (ulimit -n) allows only {} connections on each port",
@@ -93,7 +94,7 @@ public final class NodeProcess implements AutoCloseable {
     try {
       node = started.join();
     } catch (CompletionException e) {
-      loop.close();
+      loops.close();
       storeDirectory.recordFailure(e);
       throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e.getCause());
     }
@@ -139,8 +140,8 @@ public final class NodeProcess implements AutoCloseable {
 
     var networks =
         new NodeEnvironment.Networks(
-            new NettyNetwork(loop, security.outboundTls(), security.peerServerTls()),
-            new NettyNetwork(loop, security.outboundTls(), security.serverTls()),
+            loops.createNetwork(security.outboundTls(), security.peerServerTls()),
+            loops.createNetwork(security.outboundTls(), security.serverTls()),
             security.authorizer(),
             security.nodeToken());
     var random = new SplittableRandom(new SecureRandom().nextLong());
@@ -226,6 +227,6 @@ public final class NodeProcess implements AutoCloseable {
     if (!stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, SECONDS).join()) {
       LOG.warn("The graceful shutdown did not finish within {} s", SHUTDOWN_TIMEOUT_SECONDS);
     }
-    loop.close();
+    loops.close();
   }
 }

@@ -4,7 +4,10 @@ import com.google.protobuf.MessageLite;
 
 /** An ordered stream of frames in both directions. It is confined to its {@link EventLoop}. */
 public interface Connection {
-  /** Writes and flushes one frame. Does nothing once the connection is closed. */
+  /**
+   * Writes and flushes one frame. Does nothing once the connection is closed. Another thread may
+   * serialize the frame later, so no array that it wraps may change.
+   */
   void send(MessageLite frame);
 
   /** Returns false while the outbound buffer is above its high-water mark. */

@@ -15,6 +15,15 @@ public interface ConnectionHandler {
    */
   void onFrame(Connection connection, byte[] frame) throws InvalidProtocolBufferException;
 
+  /**
+   * Does the part of {@link #onFrame} that needs no state of the handler's loop. A connection whose
+   * socket is on another loop calls it there, concurrently with the other methods, and then handles
+   * the result in place of calling {@link #onFrame}.
+   */
+  default DecodedFrame decodeFrame(byte[] frame) throws InvalidProtocolBufferException {
+    return connection -> onFrame(connection, frame);
+  }
+
   /** Called when bytes arrive that leave a frame incomplete, which shows that the peer is alive. */
   default void onPartialFrame(Connection connection) {}
 
@@ -31,4 +40,9 @@ public interface ConnectionHandler {
 
   /** Called exactly once, also for a connection that never opened. */
   void onClose(Connection connection, @Nullable Throwable cause);
+
+  /** The part of {@link #onFrame} that remains after {@link #decodeFrame}. */
+  interface DecodedFrame {
+    void handle(Connection connection) throws InvalidProtocolBufferException;
+  }
 }

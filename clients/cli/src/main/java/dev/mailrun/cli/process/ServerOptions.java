@@ -140,6 +140,12 @@ final class ServerOptions {
   private Duration maxLinger = NodeConfig.Resources.DEFAULT.maxLinger();
 
   @Option(
+      names = "--cores",
+      paramLabel = "COUNT",
+      description = "The cores for which the node creates threads.")
+  private int coreCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
       names = "--warm-up",
       paramLabel = "DURATION",
       description = "How long a node compiles its code under a synthetic load before it leads.")
@@ -220,6 +226,9 @@ final class ServerOptions {
   NodeProcess.Settings createProcessSettings() throws IOException {
     requireOutsideDataDirectory("--state-dir", stateDirectory);
     requireOutsideDataDirectory("--witness-dir", witnessDirectory);
+    if (coreCount < 1) {
+      throw new IllegalArgumentException("--cores must be at least 1, but is " + coreCount);
+    }
     return new NodeProcess.Settings(
         dataDirectory,
         stateDirectory == null ? findDefaultStateDirectory() : stateDirectory,
@@ -228,6 +237,7 @@ final class ServerOptions {
         network.getHttpListenAddress(),
         http.createSettings(),
         network.loadSecurity(),
-        warmUp);
+        warmUp,
+        coreCount);
   }
 }

@@ -65,6 +65,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private boolean isHandshakePending = true;
   private boolean closed;
 
+  /** Whether frames may be parsed on the socket's loop, which reads this field. */
+  private volatile boolean isAuthenticated;
+
   ClientSession(ClientService service, Dispatcher dispatcher) {
     this.service = service;
     this.dispatcher = dispatcher;
@@ -134,8 +137,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   @Override
   public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
-    lastFrameNanos = service.getNanoTime();
-    lastProgressNanos = lastFrameNanos;
+    recordArrival();
     endHandshake();
     if (!closed && permissions.isEmpty()) {
       clientHello = ClientFrames.parseHello(bytes);
@@ -144,7 +146,30 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (closed || dialBack != null) {
       return; // A node sends only pings before the first answer.
     }
+    isAuthenticated = true;
+    acceptFrame(ClientFrames.parseFrame(bytes));
+  }
+
+  @Override
+  public DecodedFrame decodeFrame(byte[] bytes) throws InvalidProtocolBufferException {
+    if (!isAuthenticated) {
+      return ConnectionHandler.super.decodeFrame(bytes);
+    }
     ClientFrame frame = ClientFrames.parseFrame(bytes);
+    // Each message keeps its size, which admission needs.
+    var _ = frame.getSerializedSize();
+    return _ -> {
+      recordArrival();
+      acceptFrame(frame);
+    };
+  }
+
+  private void recordArrival() {
+    lastFrameNanos = service.getNanoTime();
+    lastProgressNanos = lastFrameNanos;
+  }
+
+  private void acceptFrame(ClientFrame frame) {
     if (ClientReleases.isUnsupported(clientHello, frame)) {
       // An answer keeps the client from reporting a request as in doubt.
       for (Request request : frame.getRequestsList()) {

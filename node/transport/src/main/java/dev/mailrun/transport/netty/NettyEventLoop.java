@@ -81,9 +81,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * many seconds.
    */
   public ServerBootstrap createServerBootstrap() {
+    return createServerBootstrap(loop);
+  }
 
+  ServerBootstrap createServerBootstrap(EventLoopGroup servingLoops) {
     return new ServerBootstrap()
-        .group(loop)
+        .group(loop, servingLoops)
         .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .handler(new AcceptLimiter(maxConnectionsPerPort))
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -163,6 +166,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     } catch (Throwable failure) {
       reportFailure(failure);
     }
+  }
+
+  /** Closes the loop once it has run the tasks that are queued now. Another thread must call it. */
+  public void closeAfterTasks() {
+    loop.submit(() -> {}).awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, SECONDS);
+    close();
   }
 
   /** Closes every channel and stops the thread. Waits for that, unless it is called on the loop. */

@@ -47,14 +47,10 @@ public final class NettyNetwork implements Network {
 
   /** An eighth of the heap, because a node has two networks and must survive both being full. */
   private static final long INCOMPLETE_FRAME_LIMIT_BYTES =
-      Math.clamp(
-          Runtime.getRuntime().maxMemory() / 8,
-          2L * Limits.MAX_FRAME_BYTES,
-          8L * Limits.MAX_FRAME_BYTES);
+      Math.min(Runtime.getRuntime().maxMemory() / 8, 8L * Limits.MAX_FRAME_BYTES);
 
   /** For accepted connections. The JVM's default limit of direct memory is the size of the heap. */
-  private static final long UNSENT_FRAME_LIMIT_BYTES =
-      Math.max(Runtime.getRuntime().maxMemory() / 4, 2L * Limits.MAX_FRAME_BYTES);
+  private static final long UNSENT_FRAME_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private static final int MAX_RESOLVER_THREADS = 64;
 
@@ -72,7 +68,7 @@ public final class NettyNetwork implements Network {
   private final HandshakeLimiter handshakeLimiter;
   private final HostResolver hostResolver;
   private final FrameEncoder encoder = new FrameEncoder();
-  private final FrameMemory memory = new FrameMemory(INCOMPLETE_FRAME_LIMIT_BYTES);
+  private final FrameMemory memory;
   private final FrameMemory outputMemory;
 
   /** The index of the address to try next, for each target with several addresses. */
@@ -83,11 +79,21 @@ public final class NettyNetwork implements Network {
   /** A null context means plain text for outgoing or incoming connections respectively. */
   public NettyNetwork(
       NettyEventLoop loop, @Nullable SslContext clientContext, @Nullable SslContext serverContext) {
+    this(loop, clientContext, serverContext, 1);
+  }
+
+  /** Creates one of {@code networkCount} networks that divide the memory limits. */
+  public NettyNetwork(
+      NettyEventLoop loop,
+      @Nullable SslContext clientContext,
+      @Nullable SslContext serverContext,
+      int networkCount) {
     this(
         loop,
         clientContext,
         serverContext,
-        UNSENT_FRAME_LIMIT_BYTES,
+        divideLimit(INCOMPLETE_FRAME_LIMIT_BYTES, networkCount),
+        divideLimit(UNSENT_FRAME_LIMIT_BYTES, networkCount),
         HostResolver.createDefault(loop));
   }
 
@@ -97,12 +103,33 @@ public final class NettyNetwork implements Network {
       @Nullable SslContext serverContext,
       long maxUnsentBytes,
       HostResolver hostResolver) {
+    this(
+        loop,
+        clientContext,
+        serverContext,
+        divideLimit(INCOMPLETE_FRAME_LIMIT_BYTES, 1),
+        maxUnsentBytes,
+        hostResolver);
+  }
+
+  private NettyNetwork(
+      NettyEventLoop loop,
+      @Nullable SslContext clientContext,
+      @Nullable SslContext serverContext,
+      long maxIncompleteBytes,
+      long maxUnsentBytes,
+      HostResolver hostResolver) {
+    this.memory = new FrameMemory(maxIncompleteBytes);
     this.outputMemory = new FrameMemory(maxUnsentBytes);
     this.loop = loop;
     this.clientContext = clientContext;
     this.serverContext = serverContext;
     this.hostResolver = hostResolver;
     this.handshakeLimiter = new HandshakeLimiter(loop);
+  }
+
+  private static long divideLimit(long limitBytes, int networkCount) {
+    return Math.max(limitBytes / networkCount, 2L * Limits.MAX_FRAME_BYTES);
   }
 
   static Executor createResolver() {
@@ -198,22 +225,26 @@ public final class NettyNetwork implements Network {
   @Override
   public Closeable listen(String address, Supplier<ConnectionHandler> handlerFactory)
       throws IOException {
+    return bindServer(
+        loop.createServerBootstrap(),
+        address,
+        channel -> acceptChannel(channel, handlerFactory.get()));
+  }
+
+  Closeable bindServer(ServerBootstrap bootstrap, String address, Consumer<SocketChannel> acceptor)
+      throws IOException {
     InetSocketAddress parsed = Addresses.parse(address);
     var localAddress =
         new InetSocketAddress(InetAddress.getByName(parsed.getHostString()), parsed.getPort());
-    ServerBootstrap bootstrap =
-        loop.createServerBootstrap()
-            .childHandler(createInitializer(channel -> acceptChannel(channel, handlerFactory)));
+    bootstrap.childHandler(createInitializer(acceptor));
     return NettyEventLoop.bindServer(bootstrap, localAddress)::close;
   }
 
-  private void acceptChannel(SocketChannel channel, Supplier<ConnectionHandler> handlerFactory) {
+  void acceptChannel(SocketChannel channel, ConnectionHandler handler) {
     if (serverContext != null) {
       handshakeLimiter.addTlsHandlers(channel, serverContext);
     }
-    channel
-        .pipeline()
-        .addLast(new NettyConnection(loop, handlerFactory.get(), encoder, memory, outputMemory));
+    channel.pipeline().addLast(new NettyConnection(loop, handler, encoder, memory, outputMemory));
   }
 
   private ChannelHandler createInitializer(Consumer<SocketChannel> pipelineBuilder) {

@@ -19,6 +19,7 @@ import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.simulator.runtime.SimulatedIoLoops;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.directory.ConfirmationRequest;
@@ -26,6 +27,9 @@ import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.MemoryDisk;
+import dev.mailrun.transport.Network;
+import dev.mailrun.transport.bridge.BridgedNetwork;
+import dev.mailrun.transport.bridge.LoopBridge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -36,6 +40,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,7 +302,7 @@ public final class SimulatedNode {
                 new SystemMonotonicClock(machine.getClock()::readLinuxClock),
                 machine.getClock().getBootId()),
             loop.createRandom(),
-            new NodeEnvironment.Networks(loop, loop, this::getPermissions, nodeToken),
+            createNetworks(loop),
             new NodeEnvironment.Storage(
                 DataDirectory.open(storage.disk(), witnessDisk),
                 new StateDirectory(stateDisk, isStateOnOtherDevice, "data"),
@@ -320,6 +325,22 @@ public final class SimulatedNode {
       throw new UncheckedIOException(e);
     }
     node = started;
+  }
+
+  /** Draws the number of I/O loops. Small windows make a few frames pause a connection. */
+  private NodeEnvironment.Networks createNetworks(SimulatedProcess loop) {
+    int ioLoopCount = random.nextInt(3);
+    var ioLoops = new SimulatedIoLoops(loop, ioLoopCount);
+    var settings =
+        new LoopBridge.Settings(
+            random.nextBoolean() ? 4 << 10 : 64 << 10,
+            failure -> {
+              throw new IllegalStateException("a frame failed", failure);
+            });
+    Supplier<Network> networks =
+        () -> ioLoopCount == 0 ? loop : new BridgedNetwork(loop, ioLoops, settings);
+    return new NodeEnvironment.Networks(
+        networks.get(), networks.get(), this::getPermissions, nodeToken);
   }
 
   /** Replaces a corrupt store by an empty one, as a real process does. */
