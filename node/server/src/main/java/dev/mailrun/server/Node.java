@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.FailureDomains;
@@ -39,7 +40,11 @@ import dev.mailrun.server.rpc.ClientService;
 import dev.mailrun.server.rpc.DiskMarkExchange;
 import dev.mailrun.server.rpc.LoopbackNetwork;
 import dev.mailrun.server.rpc.RequestHandler;
+import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.Network;
 import dev.mailrun.transport.TurnScheduler;
+import dev.mailrun.transport.bridge.LoopBridge;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
@@ -47,7 +52,13 @@ import dev.mailrun.transport.peer.PeerMessenger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -131,7 +142,13 @@ public final class Node {
             member::getMap,
             member::getForwarderVerifier);
     clientService.enableRelaying(environment.networks().client());
-    client = createClient(clientService);
+    client =
+        createClient(
+            environment.loop(),
+            environment.networks().client(),
+            clientService::createSession,
+            FrameBatcher.attachTo(forwardingTurns),
+            environment.random());
     workerDiscovery =
         new WorkerDiscovery(
             environment.loop(), environment.random(), member.getMessenger(), dispatcher);
@@ -187,6 +204,35 @@ public final class Node {
   /** Returns a client that reaches every run of the cluster, for use on the node's loop. */
   public ClusterClient getClient() {
     return client;
+  }
+
+  /**
+   * Creates a client like {@link #getClient} that is confined to another {@code loop}, as {@code
+   * network} is.
+   *
+   * @return completes on {@code loop}
+   */
+  CompletableFuture<ClusterClient> createClientOn(EventLoop loop, Network network) {
+    var bridge = new LoopBridge(environment.loop(), loop, LoopBridge.Settings.DEFAULT);
+    var random = new SplittableRandom(environment.random().nextLong());
+    CompletableFuture<ClusterClient> created =
+        CompletableFuture.supplyAsync(
+            () ->
+                createClient(
+                    loop,
+                    network,
+                    () -> bridge.accept(clientService::createSession),
+                    FrameBatcher.createAdaptive(loop),
+                    random),
+            loop);
+    Consumer<ClusterMap> mapListener =
+        map -> {
+          Consumer<ClusterClient> update = createMapUpdate(map);
+          loop.execute(() -> update.accept(created.resultNow()));
+        };
+    member.addMapListener(mapListener);
+    Optional.ofNullable(member.getMap()).ifPresent(mapListener);
+    return created;
   }
 
   /** Returns the number of commands that this node has proposed since it started. */
@@ -302,17 +348,17 @@ public final class Node {
     return replicaHost == null ? null : replicaHost.getDiskVerifier();
   }
 
-  private ClusterClient createClient(ClientService localService) {
+  private ClusterClient createClient(
+      EventLoop loop,
+      Network remoteNetwork,
+      Supplier<ConnectionHandler> localSessions,
+      FrameBatcher batcher,
+      RandomGenerator random) {
     var network =
-        new LoopbackNetwork(
-            environment.loop(),
-            environment.networks().client(),
-            config.member().clientAddress(),
-            localService::createSession);
+        new LoopbackNetwork(loop, remoteNetwork, config.member().clientAddress(), localSessions);
     return new ClusterClient(
-        new NodeConnection.Context(
-            environment.loop(), network, FrameBatcher.attachTo(forwardingTurns)),
-        environment.random(),
+        new NodeConnection.Context(loop, network, batcher),
+        random,
         new ClusterClient.Settings(
             List.of(),
             environment.networks().nodeToken(),
@@ -336,9 +382,16 @@ public final class Node {
     mapVersion = map.getVersion();
     adoptPolicy(Policies.derivePolicy(map, config.policy()));
     turns.requestTurn();
-    client.setNodeHello(member.getForwarderVerifier().createNodeHello());
-    client.updateMap(map);
+    createMapUpdate(map).accept(client);
     workerDiscovery.updateMap(map, member.getNodeId());
+  }
+
+  private Consumer<ClusterClient> createMapUpdate(ClusterMap map) {
+    ByteString nodeHello = member.getForwarderVerifier().createNodeHello();
+    return target -> {
+      target.setNodeHello(nodeHello);
+      target.updateMap(map);
+    };
   }
 
   private void checkFreeDiskSpace() {

@@ -174,7 +174,7 @@ public final class NodeProcess implements AutoCloseable {
       HttpApi.start(
           new HttpApi.Environment(
               loop,
-              newNode.getClient(),
+              loops.createHttpLoops(newNode, settings.http(), settings.security().outboundTls()),
               newNode.getClusterMember(),
               registry,
               newNode::openBackupSession),

@@ -4,18 +4,21 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts the bytes that all connections hold. Large bodies may use three quarters of the budget, so
- * that stalled uploads and downloads cannot shut out ordinary requests. What connections without a
- * token hold is evicted when anyone else needs the space, but small amounts within the last quarter
- * not for a large body.
+ * Counts the bytes that the connections of a loop hold. Large bodies may use three quarters of the
+ * budget, so that stalled uploads and downloads cannot shut out ordinary requests. What connections
+ * without a token hold is evicted when anyone else needs the space, but small amounts within the
+ * last quarter not for a large body.
  */
 final class BufferBudget {
   private static final int SMALL_BODY_BYTES = 16 << 10;
 
   private final long maxBytes;
-  private long usedBytes;
+
+  /** A gauge reads it on another thread. */
+  private final AtomicLong usedBytes = new AtomicLong();
 
   private final EvictableConnections smallHolders = new EvictableConnections();
   private final EvictableConnections largeHolders = new EvictableConnections();
@@ -52,7 +55,7 @@ final class BufferBudget {
   boolean tryReserve(int byteCount, int bodyBytes) {
     long protectedBytes = bodyBytes <= SMALL_BODY_BYTES ? 0 : maxBytes / 4;
     long limit = maxBytes - protectedBytes;
-    while (usedBytes + byteCount > limit) {
+    while (getUsedBytes() + byteCount > limit) {
       if (largeHolders.totalBytes > 0) {
         largeHolders.evictFirst();
       } else if (smallHolders.totalBytes > protectedBytes) {
@@ -61,7 +64,7 @@ final class BufferBudget {
         return false;
       }
     }
-    usedBytes += byteCount;
+    usedBytes.addAndGet(byteCount);
     return true;
   }
 
@@ -76,14 +79,14 @@ final class BufferBudget {
 
   /** Counts bytes that cannot be refused. */
   void reserve(int byteCount) {
-    usedBytes += byteCount;
+    usedBytes.addAndGet(byteCount);
   }
 
   void release(int byteCount) {
-    usedBytes -= byteCount;
+    usedBytes.addAndGet(-byteCount);
   }
 
   long getUsedBytes() {
-    return usedBytes;
+    return usedBytes.get();
   }
 }

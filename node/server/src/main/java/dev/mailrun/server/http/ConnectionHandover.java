@@ -7,24 +7,26 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 
 /**
  * Follows the TLS handler of a new connection, and moves the connection from the handshake thread
- * to the serving loop once the handshake is complete. Input that was decrypted by then, which is at
+ * to a serving loop once the handshake is complete. Input that was decrypted by then, which is at
  * most that of one poll, is passed on afterwards. The channel's registration orders the accesses of
  * the two threads.
  */
 final class ConnectionHandover extends ChannelInboundHandlerAdapter {
-  private final EventLoopGroup servingLoop;
+  private final EventLoopGroup servingLoops;
   private final Consumer<Channel> onMoved;
   private final Queue<Object> earlyInput = new ArrayDeque<>(1);
   private boolean inputEnded;
 
-  ConnectionHandover(EventLoopGroup servingLoop, Consumer<Channel> onMoved) {
-    this.servingLoop = servingLoop;
+  ConnectionHandover(EventLoopGroup servingLoops, Consumer<Channel> onMoved) {
+    this.servingLoops = servingLoops;
     this.onMoved = onMoved;
   }
 
@@ -50,14 +52,15 @@ final class ConnectionHandover extends ChannelInboundHandlerAdapter {
           .executor()
           .execute(
               () -> {
-                var _ = servingLoop.register(channel);
+                var _ = servingLoops.register(channel);
               });
     }
   }
 
   @Override
   public void channelRegistered(ChannelHandlerContext context) {
-    if (servingLoop.next().inEventLoop()) {
+    if (StreamSupport.stream(servingLoops.spliterator(), false)
+        .anyMatch(EventExecutor::inEventLoop)) {
       onMoved.accept(context.channel());
       while (!earlyInput.isEmpty()) {
         context.fireChannelRead(earlyInput.remove());

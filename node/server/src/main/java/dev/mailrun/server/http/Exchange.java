@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One request and the means to answer it. It is confined to the node's loop. The getters throw a
- * {@link Problem} for invalid input.
+ * One request and the means to answer it. It is confined to one loop. The getters throw a {@link
+ * Problem} for invalid input.
  */
 public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
@@ -50,6 +51,17 @@ public final class Exchange {
     body = requestBody.toByteArray();
     answerMemory = requestBody::tryReserveForAnswer;
     runGuarded(route.handler(), this);
+  }
+
+  /**
+   * Runs {@code handler} on {@code handlerLoop}, with a copy of this exchange that cannot be
+   * cancelled. Its answer returns to {@code ownLoop}.
+   */
+  void dispatchOn(Executor handlerLoop, Executor ownLoop, Consumer<Exchange> handler) {
+    var copy =
+        new Exchange(route, target, headers, response -> ownLoop.execute(() -> respond(response)));
+    copy.body = body;
+    handlerLoop.execute(() -> copy.runGuarded(handler, copy));
   }
 
   /** Returns the ID or name in the segment that the route's pattern calls {@code placeholder}. */
@@ -140,7 +152,7 @@ public final class Exchange {
 
   /**
    * Wraps the callback of an asynchronous operation, so that an exception answers this request
-   * instead of reaching the node's loop.
+   * instead of reaching the loop.
    */
   public <T> Consumer<T> guard(Consumer<T> callback) {
     return value -> runGuarded(callback, value);

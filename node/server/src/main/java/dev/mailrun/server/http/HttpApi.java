@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,11 +27,14 @@ import java.util.function.Function;
 public final class HttpApi {
   /** The parts of the node that the API uses. */
   public record Environment(
-      NettyEventLoop loop,
-      ClusterClient client,
+      NettyEventLoop nodeLoop,
+      List<LoopClient> httpLoops,
       ClusterMember member,
       PrometheusMeterRegistry registry,
       Function<String, BackupSession> backupSessions) {}
+
+  /** A loop that serves HTTP, and the client that is confined to it. */
+  public record LoopClient(NettyEventLoop loop, ClusterClient client) {}
 
   private record ClusterRunService(ClusterClient client, Duration timeout) implements RunService {
     @Override
@@ -57,27 +61,31 @@ public final class HttpApi {
 
   private HttpApi() {}
 
-  /** Listens on {@code address} until the result is closed. It must be called on the loop. */
+  /** Listens on {@code address} until the result is closed. It must be called on the node loop. */
   public static Closeable start(
       Environment environment, String address, HttpSettings settings, NodeSecurity security)
       throws IOException {
     ClusterMember member = environment.member();
     HealthMetrics.register(environment.registry(), member, security.certificateExpiry());
-    List<Route> routes =
-        RouteTable.createRoutes(
-            new ClusterRunService(environment.client(), settings.requestTimeout()),
+    List<Route> nodeRoutes =
+        RouteTable.createNodeRoutes(
             member.getAdmin(),
             member::findUnreadyCause,
             environment.registry(),
-            security.webhooks(),
             environment.backupSessions());
+    List<HttpListener.LoopRoutes> loopRoutes = new ArrayList<>();
+    for (LoopClient server : environment.httpLoops()) {
+      List<Route> routes =
+          RouteTable.createRoutes(
+              new ClusterRunService(server.client(), settings.requestTimeout()),
+              security.webhooks(),
+              nodeRoutes.stream()
+                  .map(route -> route.withHandlerOn(environment.nodeLoop(), server.loop()))
+                  .toList());
+      loopRoutes.add(new HttpListener.LoopRoutes(server.loop(), routes));
+    }
     return new HttpListener(
-        environment.loop(),
-        resolveAddress(address),
-        routes,
-        settings,
-        security,
-        environment.registry());
+        loopRoutes, resolveAddress(address), settings, security, environment.registry());
   }
 
   /** Does the same as {@link #start} for a gateway, which is ready once it has the cluster map. */
@@ -93,10 +101,20 @@ public final class HttpApi {
     List<Route> routes =
         RouteTable.createGatewayRoutes(
             new ClusterRunService(client, settings.requestTimeout()),
-            () -> client.getRoutingTable() == null ? "The gateway has no cluster map yet" : null,
-            registry,
-            security.webhooks());
-    return new HttpListener(loop, resolveAddress(address), routes, settings, security, registry);
+            security.webhooks(),
+            new MonitoringRoutes(
+                    () ->
+                        client.getRoutingTable() == null
+                            ? "The gateway has no cluster map yet"
+                            : null,
+                    registry)
+                .getRoutes());
+    return new HttpListener(
+        List.of(new HttpListener.LoopRoutes(loop, routes)),
+        resolveAddress(address),
+        settings,
+        security,
+        registry);
   }
 
   private static InetSocketAddress resolveAddress(String address) throws IOException {

@@ -3,7 +3,6 @@ package dev.mailrun.server.http;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
@@ -21,10 +20,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The state that all HTTP connections share: the routes, the connection limit, the buffer budget
- * and a coarse clock for timeouts. It is confined to the loop on which its channels run.
+ * The state that the HTTP connections of one loop share: the routes, the connection limit, the
+ * buffer budget and a coarse clock for timeouts. It is confined to the loop on which its channels
+ * run.
  */
 final class HttpServer {
   static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
@@ -35,7 +36,11 @@ final class HttpServer {
   /** Half of the requests that a node forwards at once, which also carry sends and deliveries. */
   private static final int MAX_LONG_POLLS = 16_384;
 
+  /** One of {@code loopCount} equal parts of the port's limits. */
+  record Share(int totalConnectionCount, int loopCount) {}
+
   private final HttpSettings settings;
+  private final int loopCount;
   private final int maxConnections;
   private final Router router;
   private final BufferBudget budget;
@@ -49,38 +54,34 @@ final class HttpServer {
    */
   private final SequencedSet<HttpConnection> waitingConnections = new LinkedHashSet<>();
 
-  private int connectionCount;
+  private final AtomicInteger connectionCount = new AtomicInteger();
   private int longPollCount;
   private long coarseNanoTime;
   private String date = "";
 
   HttpServer(
-      EventLoop loop,
-      HttpSettings settings,
-      int maxConnections,
-      Router router,
-      MeterRegistry registry) {
+      EventLoop loop, HttpSettings settings, Share share, Router router, MeterRegistry registry) {
     this.settings = settings;
-    this.maxConnections = maxConnections;
+    this.loopCount = share.loopCount();
+    this.maxConnections = share.totalConnectionCount() / loopCount;
     this.router = router;
-    this.budget = new BufferBudget(settings.maxBufferedBytes());
+    this.budget = new BufferBudget(settings.maxBufferedBytes() / loopCount);
     this.registry = registry;
     this.refusalPacer = new RefusalPacer(loop, retryAdvisor::getDrainRate, maxConnections);
-    Gauge.builder("mailrun.http.connections", () -> connectionCount)
-        .description("Open HTTP connections")
-        .register(registry);
-    Gauge.builder("mailrun.http.buffered.bytes", budget::getUsedBytes)
-        .description("Memory for request and response bodies")
-        .register(registry);
+  }
+
+  /** Any thread may call it. */
+  int getConnectionCount() {
+    return connectionCount.get();
   }
 
   /** Serves HTTP on a channel that was just accepted. */
   void addConnection(Channel channel) {
-    if (connectionCount >= maxConnections && !waitingConnections.isEmpty()) {
+    if (getConnectionCount() >= maxConnections && !waitingConnections.isEmpty()) {
       waitingConnections.getFirst().evict();
     }
     var connection = new HttpConnection(this, channel);
-    connectionCount++;
+    connectionCount.incrementAndGet();
     waitingConnections.add(connection);
     var limits =
         new HttpDecoderConfig()
@@ -93,7 +94,7 @@ final class HttpServer {
   }
 
   void removeConnection(HttpConnection connection) {
-    connectionCount--;
+    connectionCount.decrementAndGet();
     waitingConnections.remove(connection);
   }
 
@@ -108,7 +109,7 @@ final class HttpServer {
   /** Refuses a request while every permitted connection is executing one, except a health check. */
   void admitRequest(HttpConnection connection, String uri) {
     markWaiting(connection);
-    int executingCount = connectionCount - waitingConnections.size();
+    int executingCount = getConnectionCount() - waitingConnections.size();
     if (executingCount > getMaxParkedCount()) {
       refusalPacer.runOldestWrite();
     }
@@ -124,12 +125,12 @@ final class HttpServer {
 
   /** Returns whether connections were accepted while none could be evicted. */
   boolean hasExcessConnections() {
-    return connectionCount > maxConnections;
+    return getConnectionCount() > maxConnections;
   }
 
   /** Counts a long poll, or refuses it. */
   void admitLongPoll() {
-    int maxLongPolls = Math.min(getMaxParkedCount(), MAX_LONG_POLLS);
+    int maxLongPolls = Math.min(getMaxParkedCount(), MAX_LONG_POLLS / loopCount);
     if (longPollCount >= maxLongPolls) {
       throw createLimitProblem(maxLongPolls, "long polls");
     }
@@ -140,10 +141,10 @@ final class HttpServer {
     longPollCount--;
   }
 
-  private static Problem createLimitProblem(int limit, String resource) {
+  private Problem createLimitProblem(int limit, String resource) {
     return Problem.fromResult(
         ResultCode.RESULT_CODE_OVERLOADED,
-        "The node has reached its limit of " + limit + " " + resource);
+        "The node has reached its limit of " + limit * loopCount + " " + resource);
   }
 
   /** Advances the coarse clock and applies the timeouts. It is called periodically. */

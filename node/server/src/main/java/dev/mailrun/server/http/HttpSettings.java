@@ -25,6 +25,9 @@ public record HttpSettings(
   /** Leaves room for the largest response. */
   private static final long MIN_BUFFERED_BYTES = 16L << 20;
 
+  /** Keeps the rounding of a loop's share, and an uneven distribution, negligible. */
+  private static final int MIN_CONNECTIONS_PER_LOOP = 1_024;
+
   public static final HttpSettings DEFAULTS =
       new HttpSettings(
           8_192,
@@ -45,5 +48,13 @@ public record HttpSettings(
         || !requestTimeout.isPositive()) {
       throw new IllegalArgumentException("The HTTP timeouts must be positive");
     }
+  }
+
+  /** Returns the number of loops among which the limits can be divided. */
+  public int getMaxLoopCount() {
+    return (int)
+        Math.min(
+            maxBufferedBytes / MIN_BUFFERED_BYTES,
+            Math.ceilDiv(maxConnections, MIN_CONNECTIONS_PER_LOOP));
   }
 }

@@ -4,6 +4,7 @@ import dev.mailrun.engine.command.Permission;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,18 @@ public record Route(
 
   Route withAdmission(Consumer<Exchange> check) {
     return new Route(method, segments, permission, maxBodyBytes, queryParameters, check, handler);
+  }
+
+  /** Returns this route for {@code connectionLoop}, with its handler on {@code handlerLoop}. */
+  Route withHandlerOn(Executor handlerLoop, Executor connectionLoop) {
+    return new Route(
+        method,
+        segments,
+        permission,
+        maxBodyBytes,
+        queryParameters,
+        admission,
+        exchange -> exchange.dispatchOn(handlerLoop, connectionLoop, handler));
   }
 
   /** Adds the query parameters of a list. */

@@ -15,12 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class RouteTable {
   private RouteTable() {}
 
-  /** Returns the routes that need only a client of the cluster. */
+  /**
+   * Returns the routes of one loop that need only a client of the cluster, and {@code otherRoutes}.
+   */
   static List<Route> createGatewayRoutes(
-      RunService runs,
-      Supplier<@Nullable String> unreadyCause,
-      PrometheusMeterRegistry registry,
-      Map<String, Webhook> webhooks) {
+      RunService runs, Map<String, Webhook> webhooks, List<Route> otherRoutes) {
     var sendRoutes = new SendRoutes(runs);
     return Stream.of(
             sendRoutes.getRoutes(),
@@ -32,22 +31,30 @@ final class RouteTable {
             new KeyQueryRoutes(runs).getRoutes(),
             new RunListRoutes(runs).getRoutes(),
             new DeadLetterRoutes(runs).getRoutes(),
-            new MonitoringRoutes(unreadyCause, registry).getRoutes())
+            otherRoutes)
         .flatMap(List::stream)
         .toList();
   }
 
-  static List<Route> createRoutes(
-      RunService runs,
+  /** Returns the routes that exist once in a node, and whose handlers run on the node loop. */
+  static List<Route> createNodeRoutes(
       ClusterAdmin admin,
       Supplier<@Nullable String> unreadyCause,
       PrometheusMeterRegistry registry,
-      Map<String, Webhook> webhooks,
       Function<String, BackupSession> backupSessions) {
     return Stream.of(
-            createGatewayRoutes(runs, unreadyCause, registry, webhooks),
+            new MonitoringRoutes(unreadyCause, registry).getRoutes(),
             new ClusterRoutes(admin).getRoutes(),
-            new BackupRoutes(backupSessions).getRoutes(),
+            new BackupRoutes(backupSessions).getRoutes())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns all routes of one loop of a node. */
+  static List<Route> createRoutes(
+      RunService runs, Map<String, Webhook> webhooks, List<Route> nodeRoutes) {
+    return Stream.of(
+            createGatewayRoutes(runs, webhooks, nodeRoutes),
             new RestoreRoutes(runs).getRoutes(),
             new ConsoleRoutes().getRoutes(),
             List.of(

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * Executes commands and queries at the leader of their run, wherever it is. Each callback runs once
- * on the node's loop. A command that is in doubt is answered with UNKNOWN, never with a refusal.
+ * on the caller's loop. A command that is in doubt is answered with UNKNOWN, never with a refusal.
  */
 public interface RunService {
   void submit(Command command, Consumer<CommandResult> callback);

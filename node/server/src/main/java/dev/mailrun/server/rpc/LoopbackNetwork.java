@@ -87,7 +87,7 @@ public final class LoopbackNetwork implements Network {
       return unsentBytes < HIGH_WATER_BYTES;
     }
 
-    /** Has no effect: both ends run on one loop, so every frame is read in the next task. */
+    /** Has no effect: every frame is read in the next task, and a client bounds its requests. */
     @Override
     public void setReading(boolean enabled) {}
 

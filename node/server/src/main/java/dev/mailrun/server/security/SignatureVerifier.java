@@ -12,7 +12,7 @@ import java.util.Locale;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Verifies the HMAC-SHA256 signature of a webhook request. It is not thread-safe. */
+/** Verifies the HMAC-SHA256 signature of a webhook request. Several loops may use one instance. */
 public final class SignatureVerifier {
   private static final String ALGORITHM = "HmacSHA256";
   private static final String HEX_PREFIX = "sha256=";
@@ -29,19 +29,28 @@ public final class SignatureVerifier {
   }
 
   private final Format format;
-  private final Mac mac;
+
+  @SuppressWarnings("ThreadLocalUsage") // A verifier lives as long as its process.
+  private final ThreadLocal<Mac> macs;
 
   SignatureVerifier(Format format, String secret) {
     this.format = format;
+    var key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
+    macs = ThreadLocal.withInitial(() -> createMac(key));
+  }
+
+  private static Mac createMac(SecretKeySpec key) {
     try {
-      mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM));
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(key);
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Every Java platform provides " + ALGORITHM, e);
     }
   }
 
   public boolean isValid(String signature, byte[] body, Instant now) {
+    Mac mac = macs.get();
     return switch (format) {
       case HEX -> {
         int start = signature.startsWith(HEX_PREFIX) ? HEX_PREFIX.length() : 0;
@@ -56,6 +65,7 @@ public final class SignatureVerifier {
     if (!parts[0].startsWith("t=") || !isRecent(parts[0].substring(2), now)) {
       return false;
     }
+    Mac mac = macs.get();
     mac.update((parts[0].substring(2) + ".").getBytes(UTF_8));
     byte[] expected = mac.doFinal(body);
     // A sender that is rotating its secret lists one signature for each secret.

@@ -57,18 +57,26 @@ final class HttpHarness implements RunService, AutoCloseable {
     routes =
         RouteTable.createRoutes(
             this,
-            (_, _) -> {
-              throw new IllegalStateException("This test has no controller");
-            },
-            () -> "This test has no cluster",
-            registry,
             security.webhooks(),
-            _ -> {
-              throw new IllegalStateException("This test has no partitions");
-            });
+            RouteTable.createNodeRoutes(
+                (_, _) -> {
+                  throw new IllegalStateException("This test has no controller");
+                },
+                () -> "This test has no cluster",
+                registry,
+                _ -> {
+                  throw new IllegalStateException("This test has no partitions");
+                }));
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     listener =
-        callOnLoop(() -> new HttpListener(loop, address, routes, settings, security, registry));
+        callOnLoop(
+            () ->
+                new HttpListener(
+                    List.of(new HttpListener.LoopRoutes(loop, routes)),
+                    address,
+                    settings,
+                    security,
+                    registry));
   }
 
   InetSocketAddress getAddress() {

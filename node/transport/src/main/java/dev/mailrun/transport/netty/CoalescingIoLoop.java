@@ -4,6 +4,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -15,10 +16,13 @@ final class CoalescingIoLoop extends SingleThreadIoEventLoop {
   /** How long tasks from other threads may run before the loop polls its sockets again. */
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  private long pollIntervalNanos;
+  final AtomicLong pollIntervalNanos;
   private long lastPollNanos = System.nanoTime();
 
-  CoalescingIoLoop(ThreadFactory threadFactory, IoHandlerFactory ioHandlerFactory) {
+  CoalescingIoLoop(
+      ThreadFactory threadFactory,
+      IoHandlerFactory ioHandlerFactory,
+      AtomicLong pollIntervalNanos) {
     super(
         null,
         threadFactory,
@@ -26,16 +30,12 @@ final class CoalescingIoLoop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
-  }
-
-  /** Must be called on the loop. */
-  void setPollIntervalNanos(long intervalNanos) {
-    pollIntervalNanos = intervalNanos;
+    this.pollIntervalNanos = pollIntervalNanos;
   }
 
   @Override
   protected int runIo() {
-    long remainingNanos = lastPollNanos + pollIntervalNanos - System.nanoTime();
+    long remainingNanos = lastPollNanos + pollIntervalNanos.get() - System.nanoTime();
     if (remainingNanos > 0 && !hasTasks()) {
       LockSupport.parkNanos(Math.min(remainingNanos, deadlineNanos() - ticker().nanoTime()));
     }

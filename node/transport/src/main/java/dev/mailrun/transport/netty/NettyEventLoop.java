@@ -27,6 +27,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -46,11 +47,22 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** {@code failureHandler} receives, on the loop, what a task or a connection handler throws. */
   public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this(threadName, failureHandler, new AtomicLong());
+  }
+
+  private NettyEventLoop(
+      String threadName, Consumer<Throwable> failureHandler, AtomicLong pollIntervalNanos) {
     this.failureHandler = failureHandler;
     this.loop =
         new CoalescingIoLoop(
             new DefaultThreadFactory(threadName, true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            pollIntervalNanos);
+  }
+
+  /** Returns another loop that shares this one's poll interval and failure handler. */
+  public NettyEventLoop createSibling(String threadName) {
+    return new NettyEventLoop(threadName, failureHandler, loop.pollIntervalNanos);
   }
 
   /** Returns the group for Netty bootstraps whose channels share this thread. */
@@ -157,7 +169,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void setPollIntervalNanos(long intervalNanos) {
-    loop.setPollIntervalNanos(intervalNanos);
+    loop.pollIntervalNanos.set(intervalNanos);
   }
 
   void runGuarded(Runnable task) {
