@@ -71,6 +71,17 @@ public final class Queries {
     return Query.newBuilder().setRunId(address.getRunId()).setGetReply(getReply).build();
   }
 
+  /**
+   * Returns the reply state of a stored event whose send has got no address. A key answers that way
+   * while the event is queued, and once the run that had it is purged.
+   */
+  public static QueryResult describeUnaddressedReply(CommandResult result) {
+    boolean isPurged = result.hasKey() && result.getSequence() != 0;
+    return QueryResult.newBuilder()
+        .setReplyState(isPurged ? ReplyState.REPLY_STATE_EXPIRED : ReplyState.REPLY_STATE_PENDING)
+        .build();
+  }
+
   public static int computeSlot(Query query) {
     ListCursor cursor = findCursor(query);
     return cursor == null ? Slots.computeSlot(query.getRunId()) : cursor.getSlot();

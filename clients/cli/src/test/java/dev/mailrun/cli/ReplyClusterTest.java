@@ -103,6 +103,19 @@ class ReplyClusterTest extends SdkTestBase {
   }
 
   @Test
+  void bufferedRequestIsPendingUntilAHolderReplies() throws Exception {
+    String target = "/v1/keys/parcel/events/change" + WAIT + "&referenceId=a&buffer=true";
+    assertThat(format(http.post(target, "1"))).endsWith("'replyState':'pending','reply':null}");
+
+    startScript("holder", "{'op':'claimKey','key':'parcel'}", ANSWER, GATE);
+    http.waitForOpenWait("holder");
+
+    assertThat(format(http.post(target, "1")))
+        .contains("'duplicate','runId':'holder'")
+        .endsWith(REPLIED);
+  }
+
+  @Test
   void commandLineAndSdkGetReplies() throws Exception {
     startScript("tools", ANSWER, ANSWER);
 

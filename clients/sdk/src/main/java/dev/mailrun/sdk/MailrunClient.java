@@ -238,6 +238,43 @@ public final class MailrunClient implements AutoCloseable {
         command, result -> Commands.toKeySendResult(command, checkConflict(result)));
   }
 
+  /**
+   * Does the same as {@link #request(String, EventKey, Object, ReferenceId, Class, Duration)} for
+   * the holder of a key. The reply to an event that is queued for subscribers stays pending.
+   */
+  public <T, R> KeyRequestResult<R> requestToKey(
+      String key,
+      EventKey<T> event,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      Class<R> replyType,
+      Duration timeout) {
+    return requestToKey(key, event, payload, referenceId, TypeToken.of(replyType), timeout);
+  }
+
+  /**
+   * Does the same as {@link #requestToKey(String, EventKey, Object, ReferenceId, Class, Duration)}
+   * for a generic type.
+   */
+  public <T, R> KeyRequestResult<R> requestToKey(
+      String key,
+      EventKey<T> event,
+      @Nullable T payload,
+      ReferenceId referenceId,
+      TypeToken<R> replyType,
+      Duration timeout) {
+    int waitMillis = RunReader.toWaitMillis(timeout);
+    var request = createSend(codec, event, payload, referenceId).setAwaitsReply(true);
+    Command command = createKeySend(key, request, IfUnclaimed.REFUSE);
+    CommandResult result = checkConflict(execute(command));
+    KeySendResult send = Commands.toKeySendResult(command, result);
+    return new KeyRequestResult<>(
+        send,
+        send instanceof KeySendResult.Refused
+            ? new Reply<>(Reply.State.NONE, null)
+            : Reply.fromProto(reader.awaitReply(result, waitMillis), replyType, codec));
+  }
+
   /** Returns the state of a key, or nothing if it has no holder, subscriber or queued event. */
   public Optional<KeyInfo> describeKey(String key) {
     return reader.describeKey(key);
@@ -368,8 +405,7 @@ public final class MailrunClient implements AutoCloseable {
         send,
         send instanceof SendResult.Refused
             ? new Reply<>(Reply.State.NONE, null)
-            : Reply.fromProto(
-                reader.awaitReply(result.getReplyAddress(), waitMillis), replyType, codec));
+            : Reply.fromProto(reader.awaitReply(result, waitMillis), replyType, codec));
   }
 
   private CommandResult checkConflict(CommandResult result) {

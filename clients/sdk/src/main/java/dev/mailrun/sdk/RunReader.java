@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.GetEvent;
 import dev.mailrun.protocol.GetReply;
@@ -18,7 +19,6 @@ import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
-import dev.mailrun.protocol.ReplyAddress;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunDescription;
@@ -115,11 +115,11 @@ final class RunReader {
     return requireOk(execute(createQuery(runId).setGetReply(getReply)));
   }
 
-  /**
-   * Returns a failure as the result, because the event at {@code address} is stored in any case.
-   */
-  QueryResult awaitReply(ReplyAddress address, int waitMillis) {
-    return execute(Queries.createReplyQuery(address, waitMillis).toBuilder());
+  /** Returns a failure as the result, because the event of {@code send} is stored in any case. */
+  QueryResult awaitReply(CommandResult send, int waitMillis) {
+    return send.hasReplyAddress()
+        ? execute(Queries.createReplyQuery(send.getReplyAddress(), waitMillis).toBuilder())
+        : Queries.describeUnaddressedReply(send);
   }
 
   EventInfo getEvent(String runId, long sequence) {

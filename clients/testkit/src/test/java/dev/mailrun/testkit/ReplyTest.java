@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.KeyRequestResult;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.Reply;
@@ -139,6 +140,32 @@ class ReplyTest {
     assertThatThrownBy(() -> requestChange("Bodø"))
         .hasMessageContaining(
             "recorded reply marker \"change\" = 1, attempted reply marker \"change\" = 2");
+  }
+
+  @Test
+  void duplicateAtAKeyGetsTheReplyOfTheEarlierHolder() {
+    startRun(
+        (context, input) -> {
+          context.claimKey("parcel");
+          context.waitFor(CHANGE).reply(context.runId());
+          return true;
+        });
+    assertThat(requestToKey("a").reply().value()).isEqualTo("run");
+    assertThat(requestToKey("b").reply().state()).isEqualTo(Reply.State.NONE);
+    environment.advanceTime(Duration.ofDays(1));
+    client.start("next", "shipment", null);
+
+    assertThat(requestToKey("a").reply().value()).isEqualTo("run");
+    assertThat(requestToKey("b").reply().value()).isEqualTo("next");
+
+    environment.advanceTime(Duration.ofDays(29).plusHours(1));
+    assertThat(client.describe("run")).isEmpty();
+    assertThat(requestToKey("a").reply().state()).isEqualTo(Reply.State.EXPIRED);
+  }
+
+  private KeyRequestResult<String> requestToKey(String referenceId) {
+    return client.requestToKey(
+        "parcel", CHANGE, "Oslo", ReferenceId.of(referenceId), String.class, TIMEOUT);
   }
 
   @Test

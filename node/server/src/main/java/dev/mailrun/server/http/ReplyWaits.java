@@ -35,6 +35,11 @@ final class ReplyWaits {
       Exchange exchange,
       CommandResult result,
       Function<Json.FieldWriter, Response> describeSend) {
+    if (!result.hasReplyAddress()) {
+      exchange.respond(
+          describeSend.apply(json -> writeReply(json, Queries.describeUnaddressedReply(result))));
+      return;
+    }
     Query query =
         Queries.createReplyQuery(result.getReplyAddress(), exchange.getWaitMillis(PARAMETER));
     exchange.setCancellation(

@@ -51,7 +51,7 @@ record SendAnswer(CommandResult result, String referenceId, boolean generated) {
     return isDuplicate() ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED;
   }
 
-  private boolean isStored() {
+  boolean isStored() {
     return switch (result.getCode()) {
       case RESULT_CODE_ACCEPTED, RESULT_CODE_QUEUED, RESULT_CODE_DUPLICATE -> true;
       default -> false;

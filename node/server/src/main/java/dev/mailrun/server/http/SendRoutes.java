@@ -120,7 +120,7 @@ final class SendRoutes {
   }
 
   private void answerSend(Exchange exchange, SendAnswer answer) {
-    if (answer.result().hasReplyAddress() && ReplyWaits.isRequested(exchange)) {
+    if (answer.isStored() && ReplyWaits.isRequested(exchange)) {
       ReplyWaits.answerSend(runs, exchange, answer.result(), answer::describeStoredEvent);
     } else {
       exchange.respond(answer.toResponse());
