@@ -2,6 +2,8 @@ package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.transport.Job;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The application of one Raft group, confined to the loop. Its state is the store's keys in the
@@ -21,6 +23,14 @@ public interface StateMachine {
 
   /** Withdraws the announced entries from {@code fromIndex} on, which a leader has replaced. */
   default void onTruncate(long fromIndex) {}
+
+  /**
+   * Returns a job that does the part of the next {@link #apply} that concerns only this instance,
+   * or null if there is none. If the job runs, that call comes before any other and returns true.
+   */
+  default @Nullable Job createApplyJob() {
+    return null;
+  }
 
   /**
    * Applies a committed entry, which was announced before.

@@ -10,6 +10,11 @@ public interface Connection {
    */
   void send(MessageLite frame);
 
+  /** Returns whether another thread serializes the frames, so that the sender should not. */
+  default boolean isSerializedElsewhere() {
+    return false;
+  }
+
   /** Returns false while the outbound buffer is above its high-water mark. */
   boolean isWritable();
 

@@ -1,5 +1,6 @@
 package dev.mailrun.transport;
 
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -19,6 +20,19 @@ public interface EventLoop extends Executor {
    * has no wake-ups to save.
    */
   default void setPollIntervalNanos(long intervalNanos) {}
+
+  /** Returns whether {@link #tryRunJobs} can ever succeed. */
+  default boolean hasJobThreads() {
+    return false;
+  }
+
+  /**
+   * Runs all of {@code jobs} on this and other threads, and returns true once they have ended. If
+   * that would save no time, it runs none and returns false.
+   */
+  default boolean tryRunJobs(List<Job> jobs) {
+    return false;
+  }
 
   /** A task that has been scheduled. */
   interface ScheduledTask {

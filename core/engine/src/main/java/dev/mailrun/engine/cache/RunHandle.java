@@ -255,7 +255,7 @@ public final class RunHandle {
   }
 
   /** Replaces the decoded run by its record. */
-  void encodeRun() {
+  public void encodeRun() {
     if (run == null) {
       return;
     }

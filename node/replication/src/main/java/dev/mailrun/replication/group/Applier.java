@@ -17,6 +17,7 @@ import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.Checkpoint;
 import dev.mailrun.replication.proto.GroupOutline;
+import dev.mailrun.transport.Job;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -341,17 +342,42 @@ public final class Applier implements Replica {
     }
   }
 
-  /** Applies one entry other than a split. Returns its size, or 0 if none can be applied now. */
-  public int applyNextEntry() {
+  /** Returns the next entry other than a split, announced, if it can be applied now. */
+  private @Nullable Entry findApplicableEntry() {
     if (!isNextEntryReady()
         || waitingForData
         || appliedIndex + 1 == splitIndex
         || (machine.getDirtyBytes() > MAX_DIRTY_CHECKPOINTS * settings.checkpointBytes()
             && !applyingWholeLog)) {
-      return 0;
+      return null;
     }
     announceEntries();
-    Entry entry = log.cache.getEntry(appliedIndex + 1);
+    return log.cache.getEntry(appliedIndex + 1);
+  }
+
+  /** Returns the job of the next entry, if any. {@link #finishApplyJob} must follow if it runs. */
+  public @Nullable Job createApplyJob() {
+    Entry entry = findApplicableEntry();
+    return entry != null && entry.type() == Entry.Type.COMMAND ? machine.createApplyJob() : null;
+  }
+
+  /** Applies the rest of the entry whose job has run, and returns its size. */
+  public int finishApplyJob() {
+    int sizeBytes = applyEntry(log.cache.getEntry(appliedIndex + 1));
+    if (sizeBytes == 0) {
+      throw new IllegalStateException(
+          "Group " + getGroupId() + " did not finish the entry after " + appliedIndex);
+    }
+    return sizeBytes;
+  }
+
+  /** Applies one entry other than a split. Returns its size, or 0 if none can be applied now. */
+  public int applyNextEntry() {
+    Entry entry = findApplicableEntry();
+    return entry == null ? 0 : applyEntry(entry);
+  }
+
+  private int applyEntry(Entry entry) {
     if (entry.type() == Entry.Type.COMMAND) {
       // Set first, because the state machine may call resumeApply before it returns.
       waitingForData = true;

@@ -6,10 +6,16 @@ import dev.mailrun.replication.group.Group;
 import dev.mailrun.replication.group.GroupLifecycle;
 import dev.mailrun.replication.group.GroupTable;
 import dev.mailrun.replication.group.HostContext;
-import java.util.ArrayDeque;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.Job;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Shares a bounded part of each turn among the groups that have entries to apply. */
@@ -21,7 +27,7 @@ final class ApplyScheduler {
   private final GroupTable groups;
   private final GroupLifecycle lifecycle;
   private final List<Group> statefulGroups = new ArrayList<>();
-  private final ArrayDeque<Applier> runnable = new ArrayDeque<>();
+  private final Set<Applier> runnable = new LinkedHashSet<>();
   private int turnCount;
 
   ApplyScheduler(HostContext context, GroupTable groups, GroupLifecycle lifecycle) {
@@ -52,22 +58,61 @@ final class ApplyScheduler {
     finishTurn();
   }
 
+  /** Applies one entry of each group in a round, until none is left or the turn's budget ends. */
   private void applyEntries() {
     long startNanos = context.getNanoTime();
     long appliedBytes = 0;
     while (!runnable.isEmpty()) {
-      Applier applier = runnable.removeFirst();
-      int entryBytes = applier.applyNextEntry();
-      if (entryBytes > 0) {
-        runnable.add(applier);
-        appliedBytes += entryBytes;
-        if (appliedBytes >= MAX_TURN_BYTES
-            || context.getNanoTime() - startNanos >= MAX_TURN_NANOS) {
-          runnable.clear();
-          context.requestPartialTurn();
+      Set<Applier> round = new LinkedHashSet<>(runnable);
+      appliedBytes += applyInJobs(round);
+      boolean hasBudget = true;
+      for (Iterator<Applier> rest = round.iterator(); hasBudget && rest.hasNext(); ) {
+        Applier applier = rest.next();
+        int entryBytes = applier.applyNextEntry();
+        if (entryBytes == 0) {
+          runnable.remove(applier);
+        } else {
+          appliedBytes += entryBytes;
+          hasBudget = hasBudget(startNanos, appliedBytes);
         }
       }
+      if (!runnable.isEmpty() && !hasBudget(startNanos, appliedBytes)) {
+        runnable.clear();
+        context.requestPartialTurn();
+      }
     }
+  }
+
+  private boolean hasBudget(long startNanos, long appliedBytes) {
+    return appliedBytes < MAX_TURN_BYTES && context.getNanoTime() - startNanos < MAX_TURN_NANOS;
+  }
+
+  /**
+   * Applies the entries of {@code round} that have jobs on several threads, if that saves time. It
+   * then removes their groups from the round, and returns their size. They are all finished before
+   * any other entry, because one of the controller could close or checkpoint a group.
+   */
+  private long applyInJobs(Set<Applier> round) {
+    EventLoop loop = context.environment.loop();
+    if (!loop.hasJobThreads()) {
+      return 0;
+    }
+    Map<Applier, Job> jobs = new LinkedHashMap<>();
+    for (Applier applier : round) {
+      Job job = applier.createApplyJob();
+      if (job != null) {
+        jobs.put(applier, job);
+      }
+    }
+    if (jobs.isEmpty() || !loop.tryRunJobs(List.copyOf(jobs.values()))) {
+      return 0;
+    }
+    round.removeAll(jobs.keySet());
+    long appliedBytes = 0;
+    for (Applier applier : jobs.keySet()) {
+      appliedBytes += applier.finishApplyJob();
+    }
+    return appliedBytes;
   }
 
   /** Starts at most one checkpoint, since draining a state machine occupies the loop. */

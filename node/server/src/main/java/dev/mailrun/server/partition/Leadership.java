@@ -41,7 +41,8 @@ public final class Leadership {
   /** Work that a leader derives from the due indexes. */
   public interface Service {
     /**
-     * Reports an added or changed entry of a due index.
+     * Reports an added or changed entry of a due index. Later commands of the same log entry may
+     * already have changed {@code run}.
      *
      * @param expiredDeadline the deadline whose ExpireWait caused that, or {@link Long#MAX_VALUE}
      */

@@ -3,16 +3,13 @@ package dev.mailrun.server.partition;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.Migration;
 import dev.mailrun.engine.PartitionEngine;
-import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.command.CommandEffects;
-import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.migration.log.EarlierVersions;
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
+import dev.mailrun.transport.Job;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +45,10 @@ public final class Partition implements StateMachine.Reloadable {
   private DeliveryDependencies dependencies;
   private long cacheBytes;
   private @Nullable Leadership leadership;
+
+  /** The first announced entry, from its job until {@link #apply} reports its commands. */
+  private @Nullable EntryExecution executedEntry;
+
   private long commandCount;
   private boolean closed;
 
@@ -142,6 +143,20 @@ public final class Partition implements StateMachine.Reloadable {
   }
 
   @Override
+  public @Nullable Job createApplyJob() {
+    AnnouncedEntry entry = announced.getFirst();
+    if (!entry.isLoaded()) {
+      return null;
+    }
+    return new Job(
+        entry.commands.getCount(),
+        () -> {
+          executedEntry = beginExecution(entry);
+          executedEntry.executeAhead();
+        });
+  }
+
+  @Override
   public boolean apply(long index, long term, ByteString data) {
     AnnouncedEntry entry = announced.getFirst();
     if (entry.index != index) {
@@ -167,44 +182,25 @@ public final class Partition implements StateMachine.Reloadable {
     int entrySize = entry.commands.getCount();
     commandCount += entrySize;
     listener.onCommandsApplied(entrySize);
-    engine.beginBatch(entry.header);
-    dependencies.beginEntry(entry.header, engine.getPolicy(), engine.getLogTime());
+    EntryExecution execution = executedEntry == null ? beginExecution(entry) : executedEntry;
+    executedEntry = null;
     Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index);
     for (int position = 0; position < entrySize; position++) {
-      entry.commands.prefetchMemory(position);
+      EntryExecution.ExecutedCommand executed = execution.takeCommand(position);
       RunHandle run = entry.commands.getRun(position);
-      Command command = entry.commands.parseCommand(position);
-      long expiredDeadline = command.hasExpire() ? run.getDeadline() : Long.MAX_VALUE;
-      ItemPrefetch prefetch = entry.getItemPrefetch(position);
-      CommandEffects effects =
-          prefetch == null
-              ? engine.apply(run, command)
-              : prefetch.callWithItems(() -> engine.apply(run, command));
-      boolean isDelivery = OutboxCommands.isOutboxCommand(command);
-      if (isDelivery) {
-        dependencies.recordDelivery(command);
-      } else if (command.hasCompleteDelivery()) {
-        dependencies.recordCompletion(command.getCompleteDelivery());
-      } else if (command.hasMaintainKey()) {
-        command
-            .getMaintainKey()
-            .getReceiptsList()
-            .forEach(receipt -> dependencies.recordAnswer(receipt.getResult()));
-      }
       if (leadership != null) {
-        leadership.handleEffects(run, command, effects, expiredDeadline);
+        leadership.handleEffects(
+            run, executed.command(), executed.effects(), executed.expiredDeadline());
       }
       if (proposal != null) {
-        proposal
-            .callbacks
-            .get(position)
-            .accept(
-                isDelivery
-                    ? dependencies.addPosition(effects.result(), replica.getSlots().firstSlot())
-                    : effects.result());
+        proposal.callbacks.get(position).accept(executed.result());
       }
       run.unpin();
     }
+  }
+
+  private EntryExecution beginExecution(AnnouncedEntry entry) {
+    return new EntryExecution(entry, engine, dependencies, replica.getSlots().firstSlot());
   }
 
   private void resumeApply() {
@@ -256,6 +252,9 @@ public final class Partition implements StateMachine.Reloadable {
 
   @Override
   public ByteString drainWrites(WriteBatch batch) {
+    if (executedEntry != null) {
+      throw new IllegalStateException("A checkpoint would include an entry beyond its index");
+    }
     if (leadership != null) {
       leadership.onCheckpointStart();
     }

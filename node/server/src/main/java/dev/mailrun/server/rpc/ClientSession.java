@@ -426,7 +426,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   private FrameOutput getOutput() {
     if (output == null) {
-      output = new FrameOutput();
+      output = new FrameOutput(connection == null || !connection.isSerializedElsewhere());
       service.scheduleFlush(this);
     }
     return output;

@@ -10,8 +10,8 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 
 /**
- * The next frame of a session. Responses and tasks are serialized when they are added, while their
- * objects are in the processor's cache.
+ * The next frame of a session. If the node loop has to serialize it, responses and tasks are
+ * serialized when they are added, while their objects are in the processor's cache.
  */
 final class FrameOutput {
   /** A larger task consists mostly of stored blocks, which are copied only once, into the frame. */
@@ -22,14 +22,24 @@ final class FrameOutput {
 
   private final Field.Builder responses = Field.newBuilder();
   private final Field.Builder tasks = Field.newBuilder();
+  private final boolean serializesEarly;
   private int sizeBytes;
 
+  FrameOutput(boolean serializesEarly) {
+    this.serializesEarly = serializesEarly;
+  }
+
   void addResponse(Response response) {
-    addMessage(responses, response);
+    if (serializesEarly) {
+      addMessage(responses, response);
+    } else {
+      header.addResponses(response);
+      sizeBytes += response.getSerializedSize();
+    }
   }
 
   void addTask(Task task) {
-    if (task.getSerializedSize() <= MAX_COPIED_TASK_BYTES) {
+    if (serializesEarly && task.getSerializedSize() <= MAX_COPIED_TASK_BYTES) {
       addMessage(tasks, task);
     } else {
       header.addTasks(task);

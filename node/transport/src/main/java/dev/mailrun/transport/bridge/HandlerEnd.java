@@ -48,6 +48,11 @@ final class HandlerEnd implements Connection {
   }
 
   @Override
+  public boolean isSerializedElsewhere() {
+    return true;
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed && outputBytes < bridge.settings.windowBytes();
   }

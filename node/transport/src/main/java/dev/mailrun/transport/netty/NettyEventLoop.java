@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.Job;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,9 +27,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link EventLoop} on one Netty I/O thread, which is a daemon thread. Netty only logs the
@@ -43,6 +46,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final CoalescingIoLoop loop;
   private final Consumer<Throwable> failureHandler;
+  private volatile @Nullable JobThreads jobThreads;
   private volatile int maxConnectionsPerPort = Integer.MAX_VALUE;
 
   /** {@code failureHandler} receives, on the loop, what a task or a connection handler throws. */
@@ -170,6 +174,24 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void setPollIntervalNanos(long intervalNanos) {
     loop.pollIntervalNanos.set(intervalNanos);
+  }
+
+  /** Lets up to {@code threadCount} threads share the loop's jobs. It is called at most once. */
+  public void addJobThreads(String threadName, int threadCount) {
+    var threads = new JobThreads(threadName, threadCount);
+    jobThreads = threads;
+    var unused = loop.terminationFuture().addListener(terminated -> threads.close());
+  }
+
+  @Override
+  public boolean hasJobThreads() {
+    return jobThreads != null;
+  }
+
+  @Override
+  public boolean tryRunJobs(List<Job> jobs) {
+    JobThreads threads = jobThreads;
+    return threads != null && threads.tryRunJobs(jobs);
   }
 
   void runGuarded(Runnable task) {

@@ -287,6 +287,9 @@ public final class SimulatedNode {
     storage.disk().setCapacityBytes(1L << 40);
     startNanos = scheduler.getNowNanos();
     SimulatedProcess started = machine.startProcess(this::onFatalError);
+    if (random.nextBoolean()) {
+      started.addJobThreads();
+    }
     process = started;
     started.execute(() -> startNode(started));
   }

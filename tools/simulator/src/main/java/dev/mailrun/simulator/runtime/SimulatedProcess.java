@@ -3,9 +3,12 @@ package dev.mailrun.simulator.runtime;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.Job;
 import dev.mailrun.transport.Network;
 import java.io.Closeable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -31,6 +34,8 @@ public final class SimulatedProcess implements EventLoop, Network {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private boolean alive = true;
   private boolean paused;
+  private boolean hasJobThreads;
+  private boolean runningJobs;
   private boolean monotonicClockStopped;
   private long pauseStartNanos;
 
@@ -116,20 +121,56 @@ public final class SimulatedProcess implements EventLoop, Network {
 
   @Override
   public void execute(Runnable task) {
+    requireLoopThread();
     scheduler.scheduleAt(scheduler.getNowNanos() + TASK_LATENCY_NANOS, () -> runNow(task));
   }
 
   @Override
   public long getNanoTime() {
+    requireLoopThread();
     return machine.getClock().getMonotonicNanos();
   }
 
   @Override
   public ScheduledTask schedule(long delayNanos, Runnable task) {
+    requireLoopThread();
     // A year is beyond every simulation, and keeps the sums from overflowing.
     Timer timer = new Timer(getNanoTime() + Math.clamp(delayNanos, 0, 1L << 55), task);
     timer.arm();
     return timer;
+  }
+
+  /** Makes {@link #tryRunJobs} succeed in most calls, as on a machine with several cores. */
+  public void addJobThreads() {
+    hasJobThreads = true;
+  }
+
+  @Override
+  public boolean hasJobThreads() {
+    return hasJobThreads;
+  }
+
+  /** Runs the jobs in an order that the seed decides. */
+  @Override
+  public boolean tryRunJobs(List<Job> jobs) {
+    if (!hasJobThreads || machine.random.nextInt(4) == 0) {
+      return false;
+    }
+    List<Job> shuffled = new ArrayList<>(jobs);
+    Collections.shuffle(shuffled, machine.random);
+    runningJobs = true;
+    try {
+      shuffled.forEach(job -> job.work().run());
+    } finally {
+      runningJobs = false;
+    }
+    return true;
+  }
+
+  private void requireLoopThread() {
+    if (runningJobs) {
+      throw new IllegalStateException("A job uses the loop of " + machine);
+    }
   }
 
   @Override
