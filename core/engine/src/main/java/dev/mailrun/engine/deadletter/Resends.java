@@ -19,7 +19,6 @@ import dev.mailrun.engine.format.Resend;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.keyscheme.KeySchemes;
-import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -108,7 +107,7 @@ public final class Resends {
             .setName(request.getName().isEmpty() ? letter.getName() : request.getName())
             .setReferenceId(
                 Identifiers.formatResendReferenceId(instanceId, request.getSequence(), suffix))
-            .setPayload(Outbox.loadEventPayload(run, request.getSequence(), letter, context))
+            .setPayload(UnreadEvents.loadEventPayload(run, request.getSequence(), letter, context))
             .setDeliveryStamp(pending.getDeliveryStamp());
     // In the dead letter's own run, the equal event would be the dead letter.
     boolean isToOwnRun =

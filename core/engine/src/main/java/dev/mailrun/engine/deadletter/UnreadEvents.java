@@ -11,9 +11,11 @@ import dev.mailrun.engine.format.Forwarding;
 import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.UnreadEventPolicy;
 import java.util.HashSet;
 
@@ -147,5 +149,13 @@ public final class UnreadEvents {
   public static void addDeadLetter(Run run, long sequence, StoredEvent event) {
     run.mailbox.setEvent(sequence, event.toBuilder().setState(EVENT_STATE_DEAD_LETTER));
     run.record.setDeadLetterCount(run.record.getDeadLetterCount() + 1);
+  }
+
+  /** Returns the payload of {@code event} for another run, with its codec mark. */
+  public static Payload loadEventPayload(
+      Run run, long sequence, StoredEvent event, LogContext context) {
+    return CodecMarks.markIf(
+        context.rules().storesCodecMarks() && sequence <= run.mailbox.getUnmarkedEventCount(),
+        run.payloads.load(event.getPayload()));
   }
 }

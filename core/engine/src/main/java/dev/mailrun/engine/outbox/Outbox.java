@@ -313,7 +313,8 @@ public final class Outbox {
         SendEvent.newBuilder()
             .setName(event.getName())
             .setReferenceId(event.getReferenceId())
-            .setPayload(loadEventPayload(run, forwarding.getNextSequence(), event, context))
+            .setPayload(
+                UnreadEvents.loadEventPayload(run, forwarding.getNextSequence(), event, context))
             .setRemainingForwardCount(forwarding.getRemainingCount());
     context.deliveries().addressForward(send, getForwardStamp(run));
     if (!forwarding.getFollowUpStarted()) {
@@ -333,14 +334,6 @@ public final class Outbox {
       }
     }
     return Command.newBuilder().setRunId(getFollowUpRunId(run)).setSend(send);
-  }
-
-  /** Returns the payload of {@code event} for another run, with its codec mark. */
-  public static Payload loadEventPayload(
-      Run run, long sequence, StoredEvent event, LogContext context) {
-    return CodecMarks.markIf(
-        context.rules().storesCodecMarks() && sequence <= run.mailbox.getUnmarkedEventCount(),
-        run.payloads.load(event.getPayload()));
   }
 
   /** Returns {@code payload}, which the run's handler has encoded, with its codec mark. */
