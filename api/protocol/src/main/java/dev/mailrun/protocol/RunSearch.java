@@ -2,8 +2,6 @@ package dev.mailrun.protocol;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -13,8 +11,10 @@ import java.util.function.Function;
  * in sequence would add up those waits.
  */
 public final class RunSearch {
-  private static final int RANGE_COUNT = 16;
-  private static final int SLOTS_PER_RANGE = Slots.COUNT / RANGE_COUNT;
+  private static final int SLOTS_PER_RANGE = Slots.COUNT / 32;
+
+  /** The first range of a page is read alone, and so is smaller. */
+  private static final int SAMPLED_SLOTS = SLOTS_PER_RANGE / 4;
 
   private final ListRuns filter;
   private final Function<Query, CompletableFuture<QueryResult>> executor;
@@ -35,7 +35,7 @@ public final class RunSearch {
     if (filter.getLabelsCount() == 0) {
       return executeQuery(filter);
     }
-    return readRange(filter).thenCompose(this::extendPage);
+    return readRange(selectRange(filter, SAMPLED_SLOTS)).thenCompose(this::extendPage);
   }
 
   /** Returns a result with the number of all matches, or the refusal of one of the queries. */
@@ -43,7 +43,7 @@ public final class RunSearch {
     var total = new CompletableFuture<QueryResult>();
     var counts = CompletableFuture.completedFuture(0L);
     for (int slot = 0; slot < Slots.COUNT; slot += SLOTS_PER_RANGE) {
-      ListRuns range = selectRange(startAt(slot).setCountOnly(true).build());
+      ListRuns range = selectRange(startAt(slot).setCountOnly(true).build(), SLOTS_PER_RANGE);
       counts =
           counts.thenCombine(countRange(range, 0, new CompletableFuture<>(), total), Long::sum);
     }
@@ -78,35 +78,34 @@ public final class RunSearch {
     return count;
   }
 
-  /** Runs are spread evenly, so the first range tells how many further ones fill the page. */
+  /**
+   * Runs are spread evenly, so the sample tells how many slots fill the page. It reads twice that.
+   */
   private CompletableFuture<QueryResult> extendPage(QueryResult first) {
     int missingCount = filter.getLimit() - first.getRunsCount();
     if (!endsAtSlotStart(first) || missingCount <= 0) {
       return CompletableFuture.completedFuture(first);
     }
-    int rangeCount = Math.ceilDiv(missingCount, Math.max(first.getRunsCount(), 1));
-    List<CompletableFuture<QueryResult>> parts = new ArrayList<>();
-    List<Integer> firstSlots = new ArrayList<>();
-    for (int slot = first.getNextCursor().getSlot();
-        slot < Slots.COUNT && (first.getRunsCount() == 0 || parts.size() < rangeCount);
-        slot += SLOTS_PER_RANGE) {
-      firstSlots.add(slot);
-      parts.add(readRange(startAt(slot).setLimit(missingCount).build()));
-    }
+    int firstSlot = first.getNextCursor().getSlot();
+    int slotCount =
+        first.getRunsCount() == 0
+            ? Slots.COUNT
+            : Math.ceilDiv(2 * SAMPLED_SLOTS * missingCount, first.getRunsCount());
+    int endSlot = Math.min(firstSlot + slotCount, Slots.COUNT);
     var page = CompletableFuture.completedFuture(first);
-    for (int index = 0; index < parts.size(); index++) {
-      ListCursor start = ListCursor.newBuilder().setSlot(firstSlots.get(index)).build();
+    for (int slot = firstSlot; slot < endSlot; slot += SLOTS_PER_RANGE) {
+      ListRuns range = selectRange(startAt(slot).setLimit(missingCount).build(), SLOTS_PER_RANGE);
       page =
           page.thenCombine(
-              parts.get(index),
-              (head, part) -> head.getNextCursor().equals(start) ? appendPart(head, part) : head);
+              readRange(range),
+              (head, part) ->
+                  head.getNextCursor().equals(range.getCursor()) ? appendPart(head, part) : head);
     }
     return page;
   }
 
-  /** Reads one range from the cursor of {@code request}, until a partition ends its page early. */
-  private CompletableFuture<QueryResult> readRange(ListRuns request) {
-    ListRuns range = selectRange(request);
+  /** Reads {@code range} until its end, or until a partition ends its page early. */
+  private CompletableFuture<QueryResult> readRange(ListRuns range) {
     return executeQuery(range).thenCompose(page -> continueRange(range, page));
   }
 
@@ -139,8 +138,8 @@ public final class RunSearch {
     return filter.toBuilder().setCursor(ListCursor.newBuilder().setSlot(slot));
   }
 
-  private static ListRuns selectRange(ListRuns request) {
-    int endSlot = Math.min(request.getCursor().getSlot() + SLOTS_PER_RANGE, Slots.COUNT);
+  private static ListRuns selectRange(ListRuns request, int slotCount) {
+    int endSlot = Math.min(request.getCursor().getSlot() + slotCount, Slots.COUNT);
     return request.toBuilder().setEndSlot(endSlot).build();
   }
 

@@ -130,7 +130,10 @@ class PartitionEngineTest {
     byte[] key = DueIndex.encodeKey(runKey, "shipment", 256);
 
     assertThat(DueIndex.decodeKey(key)).isEqualTo(new DueIndex.Entry(slot, "shipment", 256, "é/1"));
-    assertThat(key).startsWith(DueIndex.encodePrefix(slot, "shipment"));
+    assertThat(key)
+        .startsWith(
+            Arrays.copyOf(
+                DueIndex.encodeSeekKey(slot, "shipment", 0), 2 + 2 + "shipment".length()));
     assertThat(
             List.of(
                 DueIndex.encodeKey(runKey, "shipment", 255),

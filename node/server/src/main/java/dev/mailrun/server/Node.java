@@ -283,6 +283,7 @@ public final class Node {
         environment.storage().store(),
         environment.storage().prefetcher(),
         environment.storage().scanner(),
+        environment.storage().searcher(),
         () -> policy,
         new NodeMetrics(environment.meterRegistry()),
         config.limits(),

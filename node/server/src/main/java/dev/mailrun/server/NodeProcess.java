@@ -42,10 +42,15 @@ public final class NodeProcess implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
   private static final String STORE_THREAD = "mailrun-store";
   private static final String FILES_THREAD = "mailrun-files";
+  private static final String SEARCH_THREAD = "mailrun-search";
+
+  /** A search for a label that is not in the page cache waits for a disk read in each slot. */
+  private static final int SEARCH_THREAD_COUNT = 8;
 
   /** RocksDB flushes on {@code rocksdb:high}. Its compactions already have the lowest priority. */
   private static final Map<String, Integer> BACKGROUND_NICE_VALUES =
-      Map.of(STORE_THREAD, 5, "mailrun-tls", 5, FILES_THREAD, 8, "rocksdb:high", 8);
+      Map.of(
+          STORE_THREAD, 5, "mailrun-tls", 5, FILES_THREAD, 8, "rocksdb:high", 8, SEARCH_THREAD, 12);
 
   /** The optimizing compiler needs 20 s of CPU after a start, and more after each new code path. */
   private static final Map<String, Integer> COMPILER_NICE_VALUES = Map.of("C2 CompilerThre", 12);
@@ -123,11 +128,12 @@ public final class NodeProcess implements AutoCloseable {
         StateDirectory.open(settings.stateDirectory(), settings.dataDirectory()),
         store,
         createExecutor("mailrun-wal"),
-        startBackgroundExecutor(STORE_THREAD),
+        startBackgroundExecutor(STORE_THREAD, 1),
         createExecutor("mailrun-flush"),
-        startBackgroundExecutor(FILES_THREAD),
+        startBackgroundExecutor(FILES_THREAD, 1),
         createExecutor("mailrun-prefetch", PartitionContext.PREFETCH_THREADS),
-        createExecutor("mailrun-scan"));
+        createExecutor("mailrun-scan"),
+        startBackgroundExecutor(SEARCH_THREAD, SEARCH_THREAD_COUNT));
   }
 
   private void startNode(
@@ -201,10 +207,12 @@ public final class NodeProcess implements AutoCloseable {
             .factory());
   }
 
-  /** Starts the thread at once, because only a running thread can be given a nice value. */
-  private Executor startBackgroundExecutor(String threadName) {
-    Executor executor = createExecutor(threadName);
-    CompletableFuture.runAsync(() -> {}, executor).join();
+  /** Starts the threads at once, because only a running thread can be given a nice value. */
+  private Executor startBackgroundExecutor(String threadName, int threadCount) {
+    Executor executor = createExecutor(threadName, threadCount);
+    for (int index = 0; index < threadCount; index++) {
+      CompletableFuture.runAsync(() -> {}, executor).join();
+    }
     return executor;
   }
 

@@ -18,11 +18,6 @@ public final class DueIndex {
 
   private DueIndex() {}
 
-  /** Returns the prefix of all keys with {@code slot} and {@code workflow}. */
-  public static byte[] encodePrefix(int slot, String workflow) {
-    return allocateKey(slot, workflow, 0).array();
-  }
-
   /** Returns a key just below the entries that are due at {@code dueTime} or later. */
   public static byte[] encodeSeekKey(int slot, String workflow, long dueTime) {
     return allocateKey(slot, workflow, Long.BYTES).putLong(Math.max(dueTime, 0)).array();

@@ -29,7 +29,6 @@ final class RunListing {
   /** Replaces the status in a cursor, which tells it from one in an obsolete order. */
   private static final int CURSOR_STATUS = 0;
 
-  private static final int POSITION_OFFSET = RunKeys.SLOT_BYTES + 1;
   private static final byte[] FIRST_POSITION = {};
 
   private final ListRuns filter;
@@ -53,8 +52,7 @@ final class RunListing {
   /** Returns the start key of the next page, or null once it has reached {@code endSlot}. */
   byte @Nullable [] fillPage(byte[] startKey, int endSlot) {
     int slot = RunKeys.decodeSlot(startKey);
-    byte[] position =
-        Arrays.copyOfRange(startKey, Math.min(POSITION_OFFSET, startKey.length), startKey.length);
+    byte[] position = removeSlot(ListingIndex.removeStatus(startKey));
     while (slot < endSlot && !statuses.isEmpty()) {
       if (budget.isExhausted()) {
         return encodeCursor(slot, position);
@@ -134,8 +132,11 @@ final class RunListing {
   }
 
   private static byte[] encodePosition(String workflow, long startedAt) {
-    byte[] key = DueIndex.encodeSeekKey(0, workflow, startedAt);
-    return Arrays.copyOfRange(key, RunKeys.SLOT_BYTES, key.length);
+    return removeSlot(DueIndex.encodeSeekKey(0, workflow, startedAt));
+  }
+
+  private static byte[] removeSlot(byte[] dueKey) {
+    return Arrays.copyOfRange(dueKey, RunKeys.SLOT_BYTES, dueKey.length);
   }
 
   private static byte[] encodeCursor(int slot, byte[] position) {

@@ -76,7 +76,7 @@ class RunSearchTest {
       assertThat(page.getRunsCount()).isEqualTo(5);
       assertThat(page.hasNextCursor()).isFalse();
       assertThat(partition.store.readCount).isEqualTo(5);
-      assertThat(queryCount).isLessThanOrEqualTo(16 + Slots.COUNT / SLOTS_PER_PARTITION);
+      assertThat(queryCount).isLessThanOrEqualTo(33 + Slots.COUNT / SLOTS_PER_PARTITION);
     }
     assertThat(countRuns(ListRuns.newBuilder().addLabels("region:eu")).getRunCount())
         .isEqualTo(50_000);

@@ -46,6 +46,7 @@ public record NodeEnvironment(
    * @param fileWriter prepares log segments and writes small files
    * @param prefetcher reads the run records that commands wait for
    * @param scanner reads indexes, snapshots and old log entries
+   * @param searcher reads the pages of listings, in any order
    */
   public record Storage(
       DataDirectory directory,
@@ -56,5 +57,6 @@ public record NodeEnvironment(
       Executor storeFlusher,
       Executor fileWriter,
       Executor prefetcher,
-      Executor scanner) {}
+      Executor scanner,
+      Executor searcher) {}
 }

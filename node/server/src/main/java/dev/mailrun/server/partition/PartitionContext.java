@@ -1,6 +1,7 @@
 package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.environment.NodeMetrics;
@@ -16,7 +17,8 @@ import java.util.function.Supplier;
  * What the partitions of one node share.
  *
  * @param prefetchExecutor runs the point reads that commands wait for
- * @param scanExecutor runs index scans and listings, which can be slow
+ * @param scanExecutor runs index scans, which can be slow
+ * @param searchExecutor runs listings, so that no timeout or task waits for them
  * @param policy the policy that leaders on this node put into the log
  */
 public record PartitionContext(
@@ -27,6 +29,7 @@ public record PartitionContext(
     StateStore store,
     Executor prefetchExecutor,
     Executor scanExecutor,
+    Executor searchExecutor,
     Supplier<PartitionPolicy> policy,
     NodeMetrics metrics,
     NodeLimits limits,
@@ -37,16 +40,25 @@ public record PartitionContext(
   /** Covers the 2,048 entries that a scan of a due index returns, with typical run IDs. */
   private static final int INDEX_SCAN_BYTES = 256 << 10;
 
+  /** A page ends with the item that reaches {@link Limits#PAGE_BYTES}. */
+  private static final long LISTING_BYTES = Limits.PAGE_BYTES + Limits.MAX_PAYLOAD_BYTES;
+
   /**
    * Runs {@code scan} on a snapshot off the loop, then {@code callback} on it. The scan's result
    * holds a bounded number of index entries, and no payloads.
    */
   public <T> void scanStore(Function<KeyValueReader, T> scan, Consumer<T> callback) {
-    scanStore(ReadBudget.Purpose.INDEX_SCAN, INDEX_SCAN_BYTES, scan, callback);
+    scanStore(scanExecutor, ReadBudget.Purpose.INDEX_SCAN, INDEX_SCAN_BYTES, scan, callback);
+  }
+
+  /** Does the same as {@link #scanStore} for one page of a listing. */
+  <T> void scanListing(Function<KeyValueReader, T> scan, Consumer<T> callback) {
+    scanStore(searchExecutor, ReadBudget.Purpose.LISTING, LISTING_BYTES, scan, callback);
   }
 
   /** Runs a scan that limits its own result to {@code sizeBytes}, once those are reserved. */
-  <T> void scanStore(
+  private <T> void scanStore(
+      Executor executor,
       ReadBudget.Purpose purpose,
       long sizeBytes,
       Function<KeyValueReader, T> scan,
@@ -57,6 +69,7 @@ public record PartitionContext(
             sizeBytes,
             reservation ->
                 executeScan(
+                    executor,
                     scan,
                     result -> {
                       callback.accept(result);
@@ -67,6 +80,7 @@ public record PartitionContext(
   /** Executes {@code read} without delaying the reads that commands wait for. */
   void scanItems(ItemRead read, Runnable callback) {
     executeScan(
+        scanExecutor,
         snapshot -> {
           read.readItems(snapshot);
           return read;
@@ -74,8 +88,9 @@ public record PartitionContext(
         _ -> callback.run());
   }
 
-  private <T> void executeScan(Function<KeyValueReader, T> scan, Consumer<T> callback) {
-    scanExecutor.execute(
+  private <T> void executeScan(
+      Executor executor, Function<KeyValueReader, T> scan, Consumer<T> callback) {
+    executor.execute(
         () -> {
           try (StateStore.Snapshot snapshot = store.openSnapshot()) {
             T result = scan.apply(snapshot);

@@ -8,7 +8,6 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -37,9 +36,6 @@ public final class QueryExecution {
 
   /** A caller that reads nothing holds the admission of its queries for this long. */
   private static final long WRITABLE_TIMEOUT_MILLIS = 10_000;
-
-  /** A page ends with the item that reaches {@link Limits#PAGE_BYTES}. */
-  private static final long MAX_LISTING_BYTES = Limits.PAGE_BYTES + Limits.MAX_PAYLOAD_BYTES;
 
   private final Leadership leadership;
   private final Query query;
@@ -136,9 +132,7 @@ public final class QueryExecution {
     Query listing = ListRunsHandler.addTime(query, leadership.getTime());
     leadership
         .getContext()
-        .scanStore(
-            ReadBudget.Purpose.LISTING,
-            MAX_LISTING_BYTES,
+        .scanListing(
             store -> QueryHandlers.listPage(store, slots, listing, logContext),
             // A former leader's slots may have been cleared during the scan.
             result -> continueWith(() -> callback.accept(result)));

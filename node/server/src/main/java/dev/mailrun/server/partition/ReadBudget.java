@@ -24,11 +24,10 @@ public final class ReadBudget {
     TASK(4),
     /** The events that a worker's commit receives in its answer. */
     OUTCOME(2),
-    QUERY(4),
+    QUERY(2),
+    LISTING(2),
     DELIVERY(2),
-    INDEX_SCAN(1),
-    /** Admits one page at a time, so that the scans for timeouts wait behind at most one. */
-    LISTING(0);
+    INDEX_SCAN(1);
 
     private final int sixteenths;
 

@@ -79,6 +79,7 @@ public final class LeaderHarness implements Replica {
   private final StateMachine machine;
   final RecordingRouter router = new RecordingRouter(loop);
   Executor scanExecutor = loop;
+  Executor searchExecutor = loop;
   PartitionPolicy policy = PartitionEngine.DEFAULT_POLICY;
   boolean refusesProposals;
   long writtenKeyCount;
@@ -107,6 +108,7 @@ public final class LeaderHarness implements Replica {
                 store,
                 loop,
                 task -> scanExecutor.execute(task),
+                task -> searchExecutor.execute(task),
                 () -> policy,
                 metrics,
                 NodeLimits.DEFAULT,

@@ -41,17 +41,30 @@ class PartitionReaderTest {
     var query =
         Query.newBuilder().setRunId("run").setGetEvent(GetEvent.newBuilder().setSequence(1));
 
-    assertThat(readWithBusyLoop(query.build(), 8L << 20, LeaderHarness.READ_BUDGET_BYTES / 4L))
+    assertThat(readWithBusyLoop(query.build()))
         .allMatch(result -> result.getEvents(0).getPayload().getData().equals(PAYLOAD));
   }
 
   @Test
-  void scansOnlyOneListingAtATime() {
+  void limitsTheListingsThatAreLoadedAheadOfTheLoop() {
     var query = Query.newBuilder().setListRuns(ListRuns.getDefaultInstance());
-    long pageBytes = Limits.PAGE_BYTES + Limits.MAX_PAYLOAD_BYTES;
 
-    assertThat(readWithBusyLoop(query.build(), pageBytes, pageBytes))
-        .allMatch(result -> result.getRunsCount() == 1);
+    assertThat(readWithBusyLoop(query.build())).allMatch(result -> result.getRunsCount() == 1);
+  }
+
+  @Test
+  void stalledListingsDelayNoReadOfARun() {
+    harness.searchExecutor = _ -> {};
+    for (int index = 0; index < QUERY_COUNT; index++) {
+      harness.read(Query.newBuilder().setListRuns(ListRuns.getDefaultInstance()).build());
+    }
+    harness.advanceMillis(50);
+
+    var event = GetEvent.newBuilder().setSequence(1);
+    var result = harness.read(Query.newBuilder().setRunId("run").setGetEvent(event).build());
+    harness.advanceMillis(50);
+
+    assertThat(result.get().getEvents(0).getPayload().getData()).isEqualTo(PAYLOAD);
   }
 
   @Test
@@ -85,18 +98,20 @@ class PartitionReaderTest {
   }
 
   /** Lets the scan thread do all that it can while the loop stands still, and then the loop. */
-  private List<QueryResult> readWithBusyLoop(Query query, long minBytes, long maxBytes) {
+  private List<QueryResult> readWithBusyLoop(Query query) {
     Queue<Runnable> scans = new ArrayDeque<>();
     harness.scanExecutor = scans::add;
+    harness.searchExecutor = scans::add;
     List<AtomicReference<QueryResult>> results =
         Stream.generate(() -> harness.read(query)).limit(QUERY_COUNT).toList();
     harness.advanceMillis(50);
 
     scans.forEach(Runnable::run);
     ReadBudget budget = harness.partitions.getContext().readBudget();
-    assertThat(budget.getReservedBytes()).isBetween(minBytes, maxBytes);
+    assertThat(budget.getReservedBytes()).isBetween(4L << 20, LeaderHarness.READ_BUDGET_BYTES / 8L);
 
     harness.scanExecutor = harness.loop;
+    harness.searchExecutor = harness.loop;
     harness.advanceMillis(50);
     assertThat(budget.getReservedBytes()).isZero();
     return results.stream().map(AtomicReference::get).toList();

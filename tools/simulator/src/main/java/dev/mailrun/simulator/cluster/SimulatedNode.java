@@ -315,6 +315,7 @@ public final class SimulatedNode {
                 loop.createThread(() -> getWriteLatency(FLUSH_LATENCY)),
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> readLatency),
+                loop.createThread(() -> readLatency),
                 loop.createThread(() -> readLatency)),
             meters,
             failure -> {
