@@ -13,6 +13,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -25,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The write-behind cache of a partition. A dirty run holds a pin until the store shows its record.
  * Unpinned entries are evicted in LRU order above the capacity.
  *
- * <p>Only the run that was used last is decoded. Objects that wait for the next command leave the
- * processor's cache, and decoding one array is faster than reading them back. See
- * journal/event-loop-cpu.md.
+ * <p>A run stays decoded while a command or a task pins it, so a send and its commit share one
+ * decoding and one encoding. It is encoded as soon as only the checkpoint waits for it, while its
+ * objects are still in the processor's cache.
  */
 public final class RunCache {
   /** The heap of an idle entry besides its record and its two copies of the run ID. */
@@ -35,6 +36,9 @@ public final class RunCache {
 
   /** The heap of a dirty entry besides its stored record: its index entries and its growth. */
   private static final int DIRTY_OVERHEAD_BYTES = 1024;
+
+  /** Covers the runs between a send and its commit. Older ones belong to slow steps or queues. */
+  private static final int MAX_DECODED_RUNS = 256;
 
   private final KeyValueReader store;
   private final WriteBuffer writeBuffer;
@@ -50,7 +54,10 @@ public final class RunCache {
   private int idleCount;
   private @Nullable RunHandle oldestIdle;
   private @Nullable RunHandle newestIdle;
-  private @Nullable RunHandle decodedHandle;
+
+  /** The handles of the latest decodings, oldest first. No other handle has a decoded run. */
+  private final ArrayDeque<RunHandle> decodedHandles = new ArrayDeque<>();
+
   private String lastWorkflow = "";
   private RunUpgrader upgrader = RunUpgrader.NONE;
 
@@ -64,12 +71,7 @@ public final class RunCache {
   }
 
   public RunHandle pin(String runId) {
-    // A task pins the run of the last command, whose entry in the map is not in the processor's
-    // cache.
-    RunHandle handle = decodedHandle;
-    if (handle == null || handle.pinCount == 0 || !handle.getRunId().equals(runId)) {
-      handle = handles.get(runId);
-    }
+    RunHandle handle = handles.get(runId);
     if (handle == null) {
       handle = new RunHandle(this, runId);
       handles.put(runId, handle);
@@ -83,7 +85,9 @@ public final class RunCache {
   void unpin(RunHandle handle) {
     checkPinned(handle);
     if (--handle.pinCount > 0) {
-
+      if (handle.isPinnedOnlyByCheckpoint()) {
+        handle.encodeRun();
+      }
       return;
     }
     if (!handle.isLoaded()) {
@@ -103,9 +107,7 @@ public final class RunCache {
   /** Selects the conversion of each record that is decoded from now on, which is every record. */
   public void setUpgrader(RunUpgrader upgrader) {
     this.upgrader = upgrader;
-    if (decodedHandle != null) {
-      decodedHandle.encodeRun();
-    }
+    decodedHandles.forEach(RunHandle::encodeRun);
   }
 
   private void evictExcess() {
@@ -133,7 +135,7 @@ public final class RunCache {
 
   public Run decodeRun(RunHandle handle, byte[] encoded) {
     prefetcher.prefetchBytes(encoded);
-    replaceDecodedHandle(handle);
+    addDecodedHandle(handle);
     Run run = Run.decode(handle.getRunId(), encoded, openItems(handle), limits);
     // Runs that share the string compare and hash it without reading it.
     if (!run.record.getWorkflow().equals(lastWorkflow)) {
@@ -145,15 +147,16 @@ public final class RunCache {
   }
 
   public Run createRun(RunHandle handle) {
-    replaceDecodedHandle(handle);
+    addDecodedHandle(handle);
     return Run.createEmpty(handle.getRunId(), openItems(handle), limits);
   }
 
-  private void replaceDecodedHandle(RunHandle handle) {
-    if (decodedHandle != null) {
-      decodedHandle.encodeRun();
+  private void addDecodedHandle(RunHandle handle) {
+    while (!decodedHandles.isEmpty()
+        && (decodedHandles.size() == MAX_DECODED_RUNS || !decodedHandles.getFirst().isDecoded())) {
+      decodedHandles.removeFirst().encodeRun();
     }
-    decodedHandle = handle;
+    decodedHandles.add(handle);
   }
 
   void setPrefetchedItems(Map<ItemKey, byte @Nullable []> values) {

@@ -44,7 +44,7 @@ public final class RunHandle {
   /** Whether {@link #run} has changes that {@link #encoded} lacks. */
   private boolean encodingStale;
 
-  /** Present only until the cache decodes another run. */
+  /** Absent unless the run is in use; see {@link RunCache}. */
   private @Nullable Run run;
 
   private @Nullable IndexEntries indexEntries;
@@ -259,14 +259,25 @@ public final class RunHandle {
     if (run == null) {
       return;
     }
-    if (encodingStale) {
+    updateEncoding();
+    mayHaveUnsealedItems = run.hasUnsealedItems();
+    run = null;
+  }
+
+  private void updateEncoding() {
+    if (run != null && encodingStale) {
       encoded = run.encode();
       encodedHasExternalItems = run.hasExternalItems();
       encodingStale = false;
     }
-    mayHaveUnsealedItems = run.hasUnsealedItems();
+  }
 
-    run = null;
+  boolean isDecoded() {
+    return run != null;
+  }
+
+  boolean isPinnedOnlyByCheckpoint() {
+    return pinCount == 1 && storedIndexEntries != null;
   }
 
   /** Releases the pin that the handle took when it became dirty. */
@@ -281,9 +292,11 @@ public final class RunHandle {
 
   /** Returns null if every external item is newer than the last encoding, and thus buffered. */
   public @Nullable ItemPrefetch createPrefetch(Consumer<Run> operation) {
-    return getRun() != null && encoded != null && encodedHasExternalItems
-        ? new ItemPrefetch(this, encoded, operation)
-        : null;
+    if (getRun() == null || encoded == null || !encodedHasExternalItems) {
+      return null;
+    }
+    updateEncoding();
+    return new ItemPrefetch(this, encoded, operation);
   }
 
   /** Returns a prefetch on the current state, or null if no event or entry ever left the record. */
