@@ -28,7 +28,7 @@ public final class RecordCompression {
   }
 
   /** Returns the compressed form of {@code record} if that is smaller. */
-  static byte[] compressRecord(byte[] record) {
+  public static byte[] compressRecord(byte[] record) {
     if (record.length < MIN_RECORD_BYTES || record[0] == MARKER) {
       return record;
     }

@@ -148,6 +148,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether unread events leave the record in batches. */
+  default boolean batchesBacklogs() {
+    return true;
+  }
+
   /** Returns whether sealed records have format 3, and a large entry converts a short run. */
   default boolean usesJoinedFormat() {
     return true;

@@ -77,20 +77,51 @@ public final class ItemList {
 
   /** Returns whether a record of format 2 has space for another item of {@code sizeBytes}. */
   public boolean fitsInline(int sizeBytes) {
-    int inlineBytes = sizeBytes;
-    for (int index = 0; index < getInlineCount(); index++) {
-      inlineBytes += list.getInlineItems(index).size();
-    }
     return getInlineCount() < limits.seal().getMaxInlineItemCount()
-        && inlineBytes <= limits.getSealedListBytes(kind, RecordCodec.hasJoinedFormat(record));
+        && getInlineBytesFrom(0) + sizeBytes <= getSealedListBytes();
+  }
+
+  /** Returns whether {@code addedCount} items of {@code addedBytes} leave a third of the bytes. */
+  public boolean hasSpareSpace(int addedCount, int addedBytes) {
+    return record.hasSealed()
+        ? getInlineCount() + addedCount <= limits.seal().getMaxInlineItemCount()
+            && getInlineBytesFrom(0) + addedBytes <= getSealedListBytes() / 3 * 2
+        : list.getInlineBytes() + addedBytes <= limits.listBytes() / 3 * 2;
+  }
+
+  private int getSealedListBytes() {
+    return limits.getSealedListBytes(kind, RecordCodec.hasJoinedFormat(record));
+  }
+
+  /** Returns the size of the inline items from {@code firstIndex} on. */
+  public int getInlineBytesFrom(int firstIndex) {
+    int sizeBytes = 0;
+    for (int index = firstIndex; index < getInlineCount(); index++) {
+      sizeBytes += list.getInlineItems(index).size();
+    }
+    return sizeBytes;
+  }
+
+  /** Removes and returns {@code itemCount} inline items of a sealed record. */
+  public List<ByteString> removeInline(int firstIndex, int itemCount) {
+    List<ByteString> inlineItems = list.getInlineItemsList();
+    int endIndex = firstIndex + itemCount;
+    list.clearInlineItems()
+        .addAllInlineItems(inlineItems.subList(0, firstIndex))
+        .addAllInlineItems(inlineItems.subList(endIndex, inlineItems.size()));
+    return inlineItems.subList(firstIndex, endIndex);
+  }
+
+  /** Inserts inline items into a sealed record, whether or not they fit. */
+  public void insertInline(int index, List<ByteString> inserted) {
+    List<ByteString> laterItems = removeInline(index, getInlineCount() - index);
+    list.addAllInlineItems(inserted).addAllInlineItems(laterItems);
   }
 
   /** Removes and returns the first {@code itemCount} items. The list has no discarded item. */
   public List<ByteString> removeFirst(int itemCount) {
-    List<ByteString> inlineItems = list.getInlineItemsList();
-    int inlineCount = Math.min(itemCount, inlineItems.size());
-    List<ByteString> removed = new ArrayList<>(inlineItems.subList(0, inlineCount));
-    list.clearInlineItems().addAllInlineItems(inlineItems.subList(inlineCount, inlineItems.size()));
+    List<ByteString> removed =
+        new ArrayList<>(removeInline(0, Math.min(itemCount, getInlineCount())));
     while (removed.size() < itemCount) {
       removed.add(removeFirstSpilled());
     }

@@ -30,7 +30,8 @@ public final class RunItems {
     KEY_EVENT(20, Table.OVERFLOW),
     KEY_REFERENCE(21, Table.OVERFLOW),
     KEY_REFERENCE_BATCH(22, Table.OVERFLOW),
-    KEY_SUBSCRIBERS(23, Table.OVERFLOW);
+    KEY_SUBSCRIBERS(23, Table.OVERFLOW),
+    BACKLOG_BATCH(16, Table.OVERFLOW);
 
     private final byte formatId;
     private final Table table;

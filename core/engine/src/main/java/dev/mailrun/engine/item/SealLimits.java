@@ -39,6 +39,21 @@ public record SealLimits(
     return 24 * blockBytes;
   }
 
+  /** Returns the number of events in a batch of a backlog. */
+  public int getBatchEventCount() {
+    return Math.min(4, pageEventCount);
+  }
+
+  /** Returns the size from which unread events are worth a batch. */
+  public int getMinBacklogBytes() {
+    return 2 * blockBytes;
+  }
+
+  /** Returns the number of events of a backlog that need no REFERENCE key. */
+  public int getBacklogFingerprintCount() {
+    return fingerprintCount / 4;
+  }
+
   /** Returns the most events, and the most history entries, in a record of format 2. */
   public int getMaxInlineItemCount() {
     return getDueEntryCount() + 2 * pageEventCount;

@@ -17,11 +17,13 @@ import java.util.List;
 
 /**
  * The stored events of a run, by sequence and by reference ID. In the order of their sequences,
- * they are in pages, inline in the record, and spilled to keys of their own.
+ * they are in pages, inline in the record or in its {@link Backlog}, and spilled to keys of their
+ * own.
  *
  * <p>Each reference ID is found in exactly one way: an inline event's by comparison, that of one of
- * the first paged events by its fingerprint, and any other by its REFERENCE key. A fingerprint only
- * selects a page, in which the reference IDs are compared in full.
+ * the first events in pages or in the backlog by its fingerprint, and any other by its REFERENCE
+ * key. A fingerprint only selects a page or a batch, in which the reference IDs are compared in
+ * full.
  */
 public final class EventList {
 
@@ -29,7 +31,7 @@ public final class EventList {
   private final RunItems items;
   private final PayloadStore payloads;
   private final SealLimits limits;
-  private final ItemList unpaged;
+  public final UnpagedEvents unpaged;
   public final ReferenceFingerprints fingerprints;
 
   public EventList(
@@ -40,7 +42,11 @@ public final class EventList {
     this.limits = limits.seal();
     this.fingerprints = new ReferenceFingerprints(record, items, limits.seal());
     this.unpaged =
-        new ItemList(record, record.getEventsBuilder(), items, RunItems.Kind.EVENT, limits);
+        new UnpagedEvents(
+            record,
+            new ItemList(record, record.getEventsBuilder(), items, RunItems.Kind.EVENT, limits),
+            new Backlog(record, items, fingerprints, limits.seal()),
+            limits.seal());
   }
 
   long size() {
@@ -49,27 +55,29 @@ public final class EventList {
 
   /** Returns whether an event outside the record may be unread, or have its own payload. */
   boolean hasSpilled() {
-    return unpaged.getSpilledCount() > 0 || getState().getLastPayloadSequence() > 0;
+    return unpaged.list.getSpilledCount() > 0
+        || !unpaged.backlog.isEmpty()
+        || getState().getLastPayloadSequence() > 0;
   }
 
   public boolean isInline(long sequence) {
-    return sequence > getPagedCount() && sequence <= getPagedCount() + unpaged.getInlineCount();
+    return sequence > getPagedCount() && unpaged.isInline(sequence);
   }
 
   boolean hasInlineSpace(int sizeBytes) {
-    return unpaged.getSpilledCount() == 0 && unpaged.fitsInline(sizeBytes);
+    return unpaged.list.getSpilledCount() == 0 && unpaged.list.fitsInline(sizeBytes);
   }
 
   StoredEvent get(long sequence) {
     return parseEvent(
         sequence > getPagedCount()
-            ? unpaged.get(sequence - 1 - getPagedCount())
+            ? unpaged.get(sequence)
             : getPage(toPageNumber(sequence)).getEvents(toPageIndex(sequence)));
   }
 
   void set(long sequence, StoredEvent event) {
     if (sequence > getPagedCount()) {
-      unpaged.set(sequence - 1 - getPagedCount(), event);
+      unpaged.set(sequence, event);
       return;
     }
     EventPage.Builder page = getPage(toPageNumber(sequence)).toBuilder();
@@ -81,7 +89,7 @@ public final class EventList {
   /** Appends an event, and returns its sequence. */
   long add(StoredEvent event) {
     unpaged.add(event, payloads.getLargeInlineBytes(event.getPayload()));
-    if (unpaged.getSpilledCount() > 0) {
+    if (unpaged.list.getSpilledCount() > 0) {
       putReference(event, size());
     }
     return size();
@@ -93,9 +101,9 @@ public final class EventList {
       return 0;
     }
     ByteString prefix = StoredEvent.newBuilder().setReferenceId(referenceId).build().toByteString();
-    for (int index = 0; index < unpaged.getInlineCount(); index++) {
-      if (hasPrefix(unpaged.get(index), prefix)) {
-        return getPagedCount() + index + 1;
+    for (int index = 0; index < unpaged.list.getInlineCount(); index++) {
+      if (hasPrefix(unpaged.list.get(index), prefix)) {
+        return unpaged.toSequence(index);
       }
     }
     ByteString number =
@@ -108,12 +116,19 @@ public final class EventList {
         return sequence;
       }
     }
+    for (long sequence : unpaged.backlog.findSequences(referenceId)) {
+      if (hasPrefix(unpaged.get(sequence), prefix)) {
+        return sequence;
+      }
+    }
     return 0;
   }
 
   /** Returns false if {@link #findSequence} answers from the record. */
   public boolean mayReadToFind(String referenceId) {
-    return hasReferenceKeys() || fingerprints.mayMatch(referenceId);
+    return hasReferenceKeys()
+        || fingerprints.mayMatch(referenceId)
+        || !unpaged.backlog.findSequences(referenceId).isEmpty();
   }
 
   /** Returns the last of the paged events from {@code sequence + 1} on, if none has a payload. */
@@ -129,15 +144,16 @@ public final class EventList {
   }
 
   public boolean isNextPageInline() {
-    return isInline(getNextPageEnd());
+    return unpaged.areInlineUpTo(getNextPageEnd());
   }
 
   /** Moves the first events that are in no page to a new one. */
   public void addPage() {
     SealedState.Builder state = record.getSealedBuilder();
-    int inlineCount = unpaged.getInlineCount();
+    unpaged.inlineBatchesUpTo(getNextPageEnd());
+    int inlineCount = unpaged.list.getInlineCount();
     long pagedCount = getPagedCount();
-    List<ByteString> events = unpaged.removeFirst(state.getPageEventCount());
+    List<ByteString> events = unpaged.list.removeFirst(state.getPageEventCount());
     boolean fingerprinted = pagedCount == fingerprints.getCount() && fingerprints.hasSpace();
     List<String> referenceIds = new ArrayList<>(events.size());
     for (int index = 0; index < events.size(); index++) {
@@ -161,21 +177,27 @@ public final class EventList {
 
   /** Moves the last few spilled events into the record, so that later events are inline again. */
   public void inlineSpilledEvents() {
-    while (unpaged.getSpilledCount() <= limits.getMaxInlineItemCount()
-        && unpaged.inlineFirstSpilled()) {
-      StoredEvent event = parseEvent(unpaged.get(unpaged.getInlineCount() - 1L));
+    unpaged.inlineReadBatches();
+    while (unpaged.list.getSpilledCount() <= limits.getMaxInlineItemCount()
+        && unpaged.list.inlineFirstSpilled()) {
+      StoredEvent event = parseEvent(unpaged.list.get(unpaged.list.getInlineCount() - 1L));
       items.delete(RunItems.Kind.REFERENCE, event.getReferenceId());
     }
   }
 
   /** Deletes about {@code maxItemCount} items. Returns the unused count, or 0 if any may remain. */
   int deleteAll(int maxItemCount) {
-    for (ByteString item : unpaged.discardAll()) {
+    for (ByteString item : unpaged.list.discardAll()) {
       deleteReferencedItems(item, false);
     }
     for (int itemCount = 0; itemCount < maxItemCount; itemCount++) {
-      if (unpaged.hasDiscarded()) {
-        deleteReferencedItems(unpaged.removeDiscarded(), true);
+      if (unpaged.list.hasDiscarded()) {
+        deleteReferencedItems(unpaged.list.removeDiscarded(), true);
+      } else if (!unpaged.backlog.isEmpty()) {
+        List<ByteString> events = unpaged.backlog.getFirstBatch();
+        events.forEach(item -> deleteReferencedItems(item, false));
+        unpaged.backlog.removeFirstBatch(events);
+        itemCount += events.size();
       } else if (getPagedCount() > 0) {
         itemCount += deleteLastPage();
       } else {
@@ -214,7 +236,9 @@ public final class EventList {
   }
 
   private boolean hasReferenceKeys() {
-    return unpaged.getSpilledCount() > 0 || getPagedCount() > fingerprints.getCount();
+    return unpaged.list.getSpilledCount() > 0
+        || unpaged.backlog.hasReferenceKeys()
+        || getPagedCount() > fingerprints.getCount();
   }
 
   private void recordPagedPayload(long sequence, StoredEvent event) {
@@ -256,7 +280,7 @@ public final class EventList {
         && item.startsWith(prefix);
   }
 
-  private static StoredEvent parseEvent(ByteString item) {
+  static StoredEvent parseEvent(ByteString item) {
     return StoredMessages.parse(StoredEvent.parser(), item);
   }
 }

@@ -24,7 +24,7 @@ import java.util.List;
  * and cover the first events.
  */
 public final class ReferenceFingerprints {
-  private static final int FINGERPRINT_BYTES = 3;
+  static final int FINGERPRINT_BYTES = 3;
   private static final int BUCKET_COUNT = 16;
 
   private final RunRecord.Builder record;
@@ -52,11 +52,31 @@ public final class ReferenceFingerprints {
   void addAll(List<String> referenceIds) {
     if (RecordCodec.hasJoinedFormat(record)) {
       record.setReferenceFingerprints(
-          appendFingerprints(record.getReferenceFingerprints(), referenceIds, FINGERPRINT_BYTES));
+          appendFingerprints(record.getReferenceFingerprints(), referenceIds));
     } else {
       record.setShortFingerprints(
           appendFingerprints(record.getShortFingerprints(), referenceIds, Character.BYTES));
     }
+  }
+
+  ByteString appendFingerprints(ByteString previous, List<String> referenceIds) {
+    return appendFingerprints(previous, referenceIds, FINGERPRINT_BYTES);
+  }
+
+  /** Returns the indexes in {@code fingerprints} that match {@code referenceId}, last first. */
+  List<Integer> findIndexes(ByteString fingerprints, String referenceId) {
+    return findIndexes(fingerprints, computeFingerprint(referenceId));
+  }
+
+  private static List<Integer> findIndexes(ByteString fingerprints, int fingerprint) {
+    List<Integer> indexes = new ArrayList<>();
+    ByteBuffer buffer = toBuffer(fingerprints);
+    for (int index = buffer.limit() / FINGERPRINT_BYTES - 1; index >= 0; index--) {
+      if (readFingerprint(buffer, index) == fingerprint) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
   }
 
   private ByteString appendFingerprints(
@@ -91,11 +111,8 @@ public final class ReferenceFingerprints {
         sequences.add((int) bucket.getChar(offset + Character.BYTES));
       }
     }
-    ByteBuffer inline = toBuffer(record.getReferenceFingerprints());
-    for (int index = getInlineCount() - 1; index >= 0; index--) {
-      if (readFingerprint(inline, index) == fingerprint) {
-        sequences.add(toSequence(index));
-      }
+    for (int index : findIndexes(record.getReferenceFingerprints(), fingerprint)) {
+      sequences.add(toSequence(index));
     }
     ByteBuffer prefixes = toBuffer(record.getShortFingerprints());
     for (int index = getShortCount() - 1; index >= 0; index--) {

@@ -73,11 +73,17 @@ public final class Sealer {
 
   /** Converts a run that has become long, and moves what needs no read. */
   public static void sealAfterChange(Run run, LogContext context) {
-    if (context.rules().sealsLongRuns() && isConversionDue(run.record, run.limits)) {
+    boolean isBacklogDue =
+        run.events.unpaged.pollBacklogDue(context.now()) && context.rules().batchesBacklogs();
+    if ((context.rules().sealsLongRuns() && isConversionDue(run.record, run.limits))
+        || (isBacklogDue && !run.record.hasSealed())) {
       convertRun(run);
     }
     if (context.rules().usesJoinedFormat() && run.record.hasSealed()) {
       run.record.setFormatVersion(RecordCodec.JOINED_FORMAT);
+    }
+    if (isBacklogDue) {
+      run.events.unpaged.extendBacklog();
     }
     moveDueItems(run, false);
   }

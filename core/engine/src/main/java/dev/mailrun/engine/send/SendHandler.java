@@ -82,7 +82,7 @@ public final class SendHandler extends RunCommandHandler {
     return run != null
             && (run.events.mayReadToFind(send.getReferenceId())
                 || run.record.getSpilledNameCount() > 0
-                || (run.mailbox.hasSpilled() && run.record.getUnreadCount() > 0))
+                || mayReadTail(run, send.getName()))
         ? handle.createPrefetch(copy -> readSendItems(copy.mailbox, send))
         : null;
   }
@@ -171,6 +171,11 @@ public final class SendHandler extends RunCommandHandler {
       checkSentName(send.getName());
       checkPayload("payload", send.getPayload());
     }
+  }
+
+  private static boolean mayReadTail(Run run, String name) {
+    NameQueue queue = run.mailbox.getQueue(name);
+    return queue.getUnreadCount() > 0 && !run.events.isInline(queue.getTailSequence());
   }
 
   /** Reads the reference ID, and the original event or else the tail of the name's queue. */

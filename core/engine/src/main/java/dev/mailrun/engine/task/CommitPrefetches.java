@@ -72,9 +72,29 @@ final class CommitPrefetches {
           });
     }
     // Each wait moves the head of a queue, so the last encoding would lead to events already read.
-    return run != null && run.record.getUnreadCount() > 0 && run.hasUnsealedItems()
+    return run != null
+            && run.record.getUnreadCount() > 0
+            && run.hasUnsealedItems()
+            && !isOutcomeInline(run, wait)
         ? new ItemPrefetch(handle, run.encode(), copy -> readWaitItems(copy.mailbox, wait))
         : null;
+  }
+
+  /** Returns true only if the record holds every event that {@code wait} can read. */
+  private static boolean isOutcomeInline(Run run, WaitEntry wait) {
+    if (wait.getMaxEvents() > 1 || run.record.getSpilledNameCount() > 0) {
+      return false;
+    }
+    for (String name : wait.getNamesList()) {
+      NameQueue queue = run.mailbox.getQueue(name);
+      long sequence = queue.getHeadSequence();
+      if (queue.getUnreadCount() > 0
+          && (!run.events.isInline(sequence)
+              || run.mailbox.getEvent(sequence).getPayload().getExternalId() != 0)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Reads the heads of the queues of the names, within the limits of one outcome. */

@@ -13,6 +13,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.item.InlineLimits;
+import dev.mailrun.engine.item.SealLimits;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.CloseMailboxEntry;
 import dev.mailrun.protocol.Command;
@@ -157,7 +158,7 @@ class ItemPrefetchTest {
   @ParameterizedTest
   @CsvSource({"new, RESULT_CODE_ACCEPTED", "r90, RESULT_CODE_DUPLICATE"})
   void prefetchedSendNeedsNoStoreRead(String referenceId, ResultCode expectedCode) {
-    sendLargeEvents();
+    sendEventsWithReferenceKeys();
 
     CommandResult result =
         applyWithPrefetch(Command.newBuilder().setSend(createSend("a", referenceId)));
@@ -200,7 +201,7 @@ class ItemPrefetchTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void referenceIdThatWasAbsentAtThePrefetchIsStillDeduplicated(boolean stored) {
-    sendLargeEvents();
+    sendEventsWithReferenceKeys();
     RunHandle handle = evictAndPin();
     Command send = Command.newBuilder().setSend(createSend("a", "new")).build();
     ItemPrefetch prefetch = loadAndPrefetch(handle, send);
@@ -319,6 +320,13 @@ class ItemPrefetchTest {
   private void sendLargeEvents() {
     for (int index = 0; index < EVENT_COUNT; index++) {
       run.send(createSend("a", "r" + index).setPayload(createPayload("x".repeat(5000) + index)));
+    }
+  }
+
+  private void sendEventsWithReferenceKeys() {
+    sendLargeEvents();
+    for (int index = 0; index < SealLimits.DEFAULT.getBacklogFingerprintCount(); index++) {
+      run.send("a", "later" + index);
     }
   }
 

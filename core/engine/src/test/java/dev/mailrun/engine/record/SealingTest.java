@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 public class SealingTest {
   private static final InlineLimits NEVER_SEALED =
-      new InlineLimits(1 << 20, 0, 1 << 30, 100, SealLimits.DEFAULT);
+      new InlineLimits(1 << 20, 0, 1 << 30, 100, new SealLimits(1 << 20, 4, 0, 16, 0));
 
   private TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
 
@@ -64,6 +64,8 @@ public class SealingTest {
 
     for (int step = 0; step < 400; step++) {
       long commandSeed = random.nextLong();
+      partition.now += random.nextInt(300);
+      expected.partition().now = partition.now;
       assertThat(applyRandomCommand(run, commandSeed))
           .isEqualTo(applyRandomCommand(expected, commandSeed));
       if (random.nextInt(8) == 0) {
