@@ -11,13 +11,17 @@ public final class HistoryBlocks {
 
   /** Compresses the uncompressed {@code block} to the same bytes on every node. */
   public static HistoryBlock compressReproducibly(HistoryBlock block) {
-    return block.toBuilder()
-        .setLz4Content(Lz4.PURE_JAVA.compress(block.getPlainContent().toByteArray()))
-        .build();
+    return block.toBuilder().setLz4Content(Lz4.PURE_JAVA.compress(block.getPlainContent())).build();
   }
 
   /** Returns one compressed block with the entries of all {@code blocks}. */
   public static HistoryBlock compressBlocks(List<HistoryBlock> blocks) {
+    if (blocks.size() == 1 && blocks.getFirst().hasPlainContent()) {
+      HistoryBlock block = blocks.getFirst();
+      return block.toBuilder()
+          .setLz4Content(Lz4.getFastest().compress(block.getPlainContent()))
+          .build();
+    }
     int entryCount = 0;
     int contentBytes = 0;
     for (HistoryBlock block : blocks) {

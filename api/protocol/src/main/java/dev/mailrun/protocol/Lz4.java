@@ -2,6 +2,7 @@ package dev.mailrun.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
@@ -9,6 +10,7 @@ import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.util.Native;
 
 /** The LZ4 block format. Implementations read each other's output, but their outputs differ. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps an array from its index 0.
 public final class Lz4 {
   /** For workers, which must not need a native library or {@code sun.misc.Unsafe}. */
   static final Lz4 PURE_JAVA = new Lz4(LZ4Factory.safeInstance());
@@ -37,16 +39,26 @@ public final class Lz4 {
   }
 
   public ByteString compress(byte[] content) {
-    return UnsafeByteOperations.unsafeWrap(compress(content, 0));
+    return compress(UnsafeByteOperations.unsafeWrap(content));
+  }
+
+  public ByteString compress(ByteString content) {
+    return UnsafeByteOperations.unsafeWrap(compress(ByteStrings.viewBytes(content), 0));
   }
 
   /** Returns {@code headerBytes} zeros, followed by the compressed {@code content}. */
   public byte[] compress(byte[] content, int headerBytes) {
+    return compress(ByteBuffer.wrap(content), headerBytes);
+  }
+
+  private byte[] compress(ByteBuffer content, int headerBytes) {
     LZ4Compressor compressor = factory.fastCompressor();
-    int maxBytes = headerBytes + compressor.maxCompressedLength(content.length);
+    int maxBytes = headerBytes + compressor.maxCompressedLength(content.remaining());
     byte[] compressed = maxBytes <= OUTPUT_BUFFER_BYTES ? OUTPUT_BUFFERS.get() : new byte[maxBytes];
     Arrays.fill(compressed, 0, headerBytes, (byte) 0);
-    int blockBytes = compressor.compress(content, 0, content.length, compressed, headerBytes);
+    int blockBytes =
+        compressor.compress(
+            content.array(), content.position(), content.remaining(), compressed, headerBytes);
     return Arrays.copyOf(compressed, headerBytes + blockBytes);
   }
 
@@ -58,7 +70,7 @@ public final class Lz4 {
   }
 
   void decompress(ByteString compressed, byte[] target, int offset, int contentBytes) {
-    decompress(compressed.toByteArray(), 0, target, offset, contentBytes);
+    decompress(ByteStrings.viewBytes(compressed), target, offset, contentBytes);
   }
 
   /**
@@ -67,12 +79,21 @@ public final class Lz4 {
    */
   public void decompress(
       byte[] source, int headerBytes, byte[] target, int offset, int contentBytes) {
+    decompress(ByteBuffer.wrap(source).position(headerBytes), target, offset, contentBytes);
+  }
+
+  private void decompress(ByteBuffer source, byte[] target, int offset, int contentBytes) {
     try {
       int actualBytes =
           factory
               .safeDecompressor()
               .decompress(
-                  source, headerBytes, source.length - headerBytes, target, offset, contentBytes);
+                  source.array(),
+                  source.position(),
+                  source.remaining(),
+                  target,
+                  offset,
+                  contentBytes);
       if (actualBytes != contentBytes) {
         throw new LZ4Exception("The content ends after " + actualBytes + " bytes");
       }

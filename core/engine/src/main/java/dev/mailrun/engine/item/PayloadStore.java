@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.SealedState;
 import dev.mailrun.engine.format.StoredPayload;
+import dev.mailrun.protocol.ByteStrings;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.Payload;
 import java.security.MessageDigest;
@@ -67,8 +68,7 @@ public final class PayloadStore {
         || reserveLargeInlineBytes(data.size())) {
       return stored.setData(data).build();
     }
-    byte[] bytes = data.toByteArray();
-    return setDigest(stored, bytes).setExternalId(storeExternal(bytes)).build();
+    return setDigest(stored, data).setExternalId(storeExternal(data.toByteArray())).build();
   }
 
   public Payload load(StoredPayload stored) {
@@ -120,7 +120,7 @@ public final class PayloadStore {
   public StoredPayload toDigest(StoredPayload stored) {
     StoredPayload.Builder digest = StoredPayload.newBuilder().setPurged(true);
     return isInline(stored)
-        ? setDigest(digest, stored.getData().toByteArray()).build()
+        ? setDigest(digest, stored.getData()).build()
         : digest
             .setSize(stored.getSize())
             .setDigest(stored.getDigest())
@@ -128,8 +128,8 @@ public final class PayloadStore {
             .build();
   }
 
-  private StoredPayload.Builder setDigest(StoredPayload.Builder stored, byte[] data) {
-    stored.setSize(data.length);
+  private StoredPayload.Builder setDigest(StoredPayload.Builder stored, ByteString data) {
+    stored.setSize(data.size());
     return usesSha256
         ? stored.setSha256Prefix(computeSha256Prefix(data))
         : stored.setDigest(computeCrcs(data));
@@ -188,8 +188,8 @@ public final class PayloadStore {
     }
     return stored.getSize() == data.size()
         && (stored.getSha256Prefix().isEmpty()
-            ? stored.getDigest() == computeCrcs(data.toByteArray())
-            : stored.getSha256Prefix().equals(computeSha256Prefix(data.toByteArray())));
+            ? stored.getDigest() == computeCrcs(data)
+            : stored.getSha256Prefix().equals(computeSha256Prefix(data)));
   }
 
   /** Like {@link #matchesDigest}, but confirms CRCs, which anyone can forge, by external data. */
@@ -218,21 +218,22 @@ public final class PayloadStore {
     return stored.getExternalId() == 0 && ownsData(stored);
   }
 
-  private static ByteString computeSha256Prefix(byte[] data) {
+  private static ByteString computeSha256Prefix(ByteString data) {
     try {
-      return ByteString.copyFrom(
-          MessageDigest.getInstance("SHA-256").digest(data), 0, DIGEST_BYTES);
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(ByteStrings.viewBytes(data));
+      return ByteString.copyFrom(digest.digest(), 0, DIGEST_BYTES);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("The JDK lacks SHA-256", e);
     }
   }
 
   /** Joins two CRCs with different polynomials, both of which the JVM computes in hardware. */
-  private static long computeCrcs(byte[] data) {
+  private static long computeCrcs(ByteString data) {
     var high = new CRC32C();
-    high.update(data, 0, data.length);
+    high.update(ByteStrings.viewBytes(data));
     var low = new CRC32();
-    low.update(data, 0, data.length);
+    low.update(ByteStrings.viewBytes(data));
     return high.getValue() << Integer.SIZE | low.getValue();
   }
 }
