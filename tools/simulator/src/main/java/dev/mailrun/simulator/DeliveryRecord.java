@@ -158,11 +158,11 @@ final class DeliveryRecord {
   }
 
   private void recordFrame(MessageLite message) {
-    if (!(message instanceof PeerFrame frame) || !copiedReplicas.isEmpty()) {
+    if (!(message.getDefaultInstanceForType() instanceof PeerFrame) || !copiedReplicas.isEmpty()) {
       return;
     }
     try {
-      for (Envelope envelope : frame.getMessagesList()) {
+      for (Envelope envelope : PeerFrame.parseFrom(message.toByteString()).getMessagesList()) {
         if (envelope.getChannel() == PeerChannel.REPLICATION.getWireId()) {
           PeerBatch.parseFrom(envelope.getBody()).getMessagesList().forEach(this::recordAppend);
         }

@@ -14,6 +14,8 @@ import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,7 @@ final class Peer {
   private final int nodeId;
   private final Host host;
   private final EventLoop loop;
-  private final Queue<Envelope> queue = new ArrayDeque<>();
+  private final Queue<OutgoingFrame.Message> queue = new ArrayDeque<>();
   private long queuedBytes;
   private boolean flushScheduled;
   private @Nullable Link link;
@@ -110,13 +112,9 @@ final class Peer {
     if (link == null || queuedBytes >= MAX_QUEUED_BYTES) {
       return false;
     }
-    Envelope envelope =
-        Envelope.newBuilder()
-            .setChannel(channel.getWireId())
-            .setBody(message.toByteString())
-            .build();
-    queue.add(envelope);
-    queuedBytes += envelope.getSerializedSize();
+    var queued = new OutgoingFrame.Message(channel.getWireId(), message);
+    queue.add(queued);
+    queuedBytes += queued.computeEnvelopeSize();
     return true;
   }
 
@@ -159,7 +157,7 @@ final class Peer {
     if (isIdle() || link.isSilent() || (connectStalled && standbyLink != null)) {
       handleLinkFailure();
     } else if (link.owesAcknowledgement()) {
-      link.sendFrame(PeerFrame.getDefaultInstance());
+      link.sendFrame(OutgoingFrame.EMPTY);
     }
   }
 
@@ -183,16 +181,15 @@ final class Peer {
     link = outbound.connection == null ? null : outbound;
   }
 
-  private PeerFrame takeFrame() {
-    PeerFrame.Builder frame = PeerFrame.newBuilder();
+  private OutgoingFrame takeFrame() {
+    List<OutgoingFrame.Message> messages = new ArrayList<>();
     long frameBytes = 0;
     while (!queue.isEmpty() && frameBytes < TARGET_FRAME_BYTES) {
-      Envelope envelope = queue.remove();
-      frame.addMessages(envelope);
-      frameBytes += envelope.getSerializedSize();
+      messages.add(queue.remove());
+      frameBytes += messages.getLast().computeEnvelopeSize();
     }
     queuedBytes -= frameBytes;
-    return frame.build();
+    return new OutgoingFrame(messages);
   }
 
   private void adoptLink(Link inbound) {
@@ -309,9 +306,9 @@ final class Peer {
       host.onWritable();
     }
 
-    void sendFrame(PeerFrame frame) {
+    void sendFrame(OutgoingFrame frame) {
       owingFrameSinceTick = NEVER;
-      if (frame.getMessagesCount() > 0 && awaitingFrameSinceTick == NEVER) {
+      if (!frame.isEmpty() && awaitingFrameSinceTick == NEVER) {
         awaitingFrameSinceTick = tickCount;
       }
       send(frame);
