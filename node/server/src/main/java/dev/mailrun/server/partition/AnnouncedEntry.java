@@ -4,7 +4,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.protocol.CommandBatch;
-import dev.mailrun.server.partition.EncodedCommands.ReadingCommand;
+import dev.mailrun.server.partition.PinnedCommands.ReadingCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ final class AnnouncedEntry {
   /** The fields of the entry other than its commands. */
   final CommandBatch header;
 
-  final EncodedCommands commands;
+  final PinnedCommands commands;
   private final PartitionEngine engine;
   private final RunLoader loader;
 
@@ -32,7 +32,7 @@ final class AnnouncedEntry {
   AnnouncedEntry(
       long index,
       CommandBatch header,
-      EncodedCommands commands,
+      PinnedCommands commands,
       PartitionEngine engine,
       RunLoader loader,
       ReadBudget readBudget) {
@@ -67,7 +67,7 @@ final class AnnouncedEntry {
       RunHandle run = commands.getRun(position);
       ItemPrefetch prefetch =
           engine.mayReadItems(run, command.kind())
-              ? engine.createCommandPrefetch(run, commands.parseCommand(position))
+              ? engine.createCommandPrefetch(run, commands.getCommand(position))
               : null;
       if (prefetch != null) {
         var read = new ItemRead(prefetch, budget.createEmptyReservation());

@@ -1,9 +1,13 @@
 package dev.mailrun.server.partition;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.Lz4;
+import dev.mailrun.replication.log.Records;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /**
  * Compresses a log entry as a whole, which finds the repetitions between its commands. Only a
@@ -16,25 +20,37 @@ public final class EntryCompression {
   /** Replication limits the stored bytes of announced entries, so this bounds their heap. */
   private static final int MAX_RATIO = 8;
 
+  private static final int BUFFER_BYTES = 256 << 10;
+  private static final ThreadLocal<byte[]> BUFFERS =
+      ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
+
   private EntryCompression() {}
 
-  /** Returns the data of an entry of state machine version 3 for a serialized {@code batch}. */
-  static ByteString compressEntry(byte[] batch) {
-    if (batch.length < MIN_ENTRY_BYTES) {
-      return UnsafeByteOperations.unsafeWrap(batch);
+  /** Returns the data of an entry of state machine version 3. */
+  static ByteString compressEntry(CommandBatch batch) {
+    int batchBytes = batch.getSerializedSize();
+    if (batchBytes < MIN_ENTRY_BYTES) {
+      return batch.toByteString();
     }
-    ByteString compressed = Lz4.getFastest().compress(batch);
-    byte[] padding = new byte[Math.max(batch.length / MAX_RATIO - compressed.size(), 0)];
+    byte[] buffer = batchBytes <= BUFFER_BYTES ? BUFFERS.get() : new byte[batchBytes];
+    try {
+      batch.writeTo(CodedOutputStream.newInstance(buffer, 0, batchBytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException("A batch exceeds its computed size of " + batchBytes, e);
+    }
+    ByteString compressed =
+        Lz4.getFastest().compress(UnsafeByteOperations.unsafeWrap(buffer, 0, batchBytes));
+    byte[] padding = new byte[Math.max(batchBytes / MAX_RATIO - compressed.size(), 0)];
     return CommandBatch.newBuilder()
         .setLz4Batch(compressed)
-        .setBatchBytes(batch.length)
+        .setBatchBytes(batchBytes)
         .setPadding(UnsafeByteOperations.unsafeWrap(padding))
         .build()
         .toByteString();
   }
 
   public static CommandBatch parseEntry(ByteString data) {
-    CommandBatch batch = EncodedCommands.parseMessage(CommandBatch.parser(), data);
+    CommandBatch batch = Records.parseWithoutCopying(CommandBatch.parser(), data);
     return batch.getBatchBytes() == 0
         ? batch
         : parseEntry(Lz4.getFastest().decompress(batch.getLz4Batch(), batch.getBatchBytes()));

@@ -75,7 +75,7 @@ final class EntryExecution {
   private ExecutedCommand executeCommand(int position) {
     entry.commands.prefetchMemory(position);
     RunHandle run = entry.commands.getRun(position);
-    Command command = entry.commands.parseCommand(position);
+    Command command = entry.commands.getCommand(position);
     long expiredDeadline = command.hasExpire() ? run.getDeadline() : Long.MAX_VALUE;
     ItemPrefetch prefetch = entry.getItemPrefetch(position);
     CommandEffects effects =

@@ -211,7 +211,7 @@ public final class Partition implements StateMachine.Reloadable {
 
   private AnnouncedEntry parseEntry(long index, ByteString data) {
     CommandBatch batch = EntryCompression.parseEntry(data);
-    var commands = new EncodedCommands(engine, loader, data.size());
+    var commands = new PinnedCommands(engine, loader);
     batch.getCommandsList().forEach(commands::addCommand);
     CommandBatch header = batch.toBuilder().clearCommands().build();
     return new AnnouncedEntry(index, header, commands, engine, loader, context.readBudget());

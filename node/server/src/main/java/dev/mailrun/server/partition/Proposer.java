@@ -2,7 +2,6 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposer {
   private static final int MAX_BATCH_COMMANDS = 512;
-  private static final int MAX_PREALLOCATED_BYTES = 128 << 10;
   private static final long MAX_BLOCKED_NANOS = SECONDS.toNanos(1);
   private static final long BLOCKED_RETRY_MILLIS = 5;
   private static final long LAG_ENTRY_INTERVAL_MILLIS = 100;
@@ -41,7 +39,7 @@ final class Proposer {
 
   /** A queued or proposed entry, with one callback per command. */
   final class Proposal {
-    final EncodedCommands commands;
+    final PinnedCommands commands = new PinnedCommands(engine, loader);
     final List<Consumer<CommandResult>> callbacks = new ArrayList<>();
 
     /** The fields of the entry other than its commands. */
@@ -52,9 +50,7 @@ final class Proposer {
     /** Whether the partition has taken over the pins of {@link #commands}. */
     private boolean announced;
 
-    private Proposal(int expectedBytes) {
-      commands = new EncodedCommands(engine, loader, expectedBytes);
-    }
+    private Proposal() {}
 
     private boolean isFull() {
       return commands.getCount() == MAX_BATCH_COMMANDS
@@ -78,7 +74,6 @@ final class Proposer {
   private final Map<Long, Proposal> proposalsByIndex = new LinkedHashMap<>();
   private final List<BuildRecord> queuedBuilds = new ArrayList<>();
   private long queuedSinceNanos;
-  private int lastBatchBytes;
   private boolean lastBatchMayLag;
   private boolean forkVerificationQueued;
 
@@ -105,8 +100,7 @@ final class Proposer {
       context.turns().requestTurn();
     }
     if (queue.isEmpty() || queue.getLast().isFull()) {
-      queue.add(
-          new Proposal(Math.min(lastBatchBytes + lastBatchBytes / 4, MAX_PREALLOCATED_BYTES)));
+      queue.add(new Proposal());
     }
 
     queue.getLast().commands.addCommand(command);
@@ -230,13 +224,13 @@ final class Proposer {
     }
     CommandBatch batch =
         builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
-    Proposal proposal = queue.isEmpty() ? new Proposal(0) : queue.getFirst();
-    byte[] data = proposal.commands.encodeEntry(batch);
+    Proposal proposal = queue.isEmpty() ? new Proposal() : queue.getFirst();
+    CommandBatch entry = batch.toBuilder().addAllCommands(proposal.commands.getCommands()).build();
     long index =
         replica.propose(
             engine.getPolicy().getStateMachineVersion() >= 3
-                ? EntryCompression.compressEntry(data)
-                : UnsafeByteOperations.unsafeWrap(data));
+                ? EntryCompression.compressEntry(entry)
+                : entry.toByteString());
     if (index == 0) {
       return false;
     }
@@ -244,7 +238,6 @@ final class Proposer {
     queuedBuilds.clear();
     forkVerificationQueued = false;
     queue.pollFirst();
-    lastBatchBytes = proposal.commands.getSizeBytes();
     proposal.header = batch;
     proposal.proposedNanos = context.loop().getNanoTime();
     proposalsByIndex.put(index, proposal);

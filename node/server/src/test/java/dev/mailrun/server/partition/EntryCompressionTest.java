@@ -17,7 +17,7 @@ class EntryCompressionTest {
         .setData(ByteString.copyFrom(new byte[80_000]));
     CommandBatch batch = builder.build();
 
-    ByteString data = EntryCompression.compressEntry(batch.toByteArray());
+    ByteString data = EntryCompression.compressEntry(batch);
 
     assertThat(data.size()).isBetween(10_000, 10_100);
     assertThat(EntryCompression.parseEntry(data)).isEqualTo(batch);
