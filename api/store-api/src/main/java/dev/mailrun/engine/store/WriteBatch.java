@@ -13,9 +13,30 @@ public final class WriteBatch {
   private static final Comparator<Mutation> KEY_ORDER =
       (first, second) -> Arrays.compareUnsigned(first.key(), second.key());
 
-  /** A put, or a delete if {@code value} is null. */
+  /**
+   * A put of {@code length} bytes at {@code offset} of {@code array}, or a delete if that is null.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Copies would double the cost of a checkpoint.
-  public record Mutation(Table table, byte[] key, byte @Nullable [] value) {}
+  public record Mutation(Table table, byte[] key, byte @Nullable [] array, int offset, int length) {
+    public Mutation(Table table, byte[] key, byte @Nullable [] value) {
+      this(table, key, value, 0, value == null ? 0 : value.length);
+    }
+
+    public boolean isDelete() {
+      return array == null;
+    }
+
+    /** Returns the value, or null for a delete. It copies a value that is a part of its array. */
+    public byte @Nullable [] value() {
+      return array == null || length == array.length
+          ? array
+          : Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    public Mutation withKey(byte[] newKey) {
+      return new Mutation(table, newKey, array, offset, length);
+    }
+  }
 
   private final List<Mutation> mutations = new ArrayList<>();
   private long sizeBytes;
@@ -31,9 +52,8 @@ public final class WriteBatch {
   }
 
   public void add(Mutation mutation) {
-    byte[] value = mutation.value();
     mutations.add(mutation);
-    sizeBytes += mutation.key().length + (value == null ? 0 : value.length);
+    sizeBytes += mutation.key().length + mutation.length();
   }
 
   /** States that the rows are from a {@link RowScan}, so a run's index rows may arrive later. */

@@ -9,11 +9,13 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.Varints;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.protocol.ByteStrings;
 import dev.mailrun.replication.proto.EncodedRows;
 import dev.mailrun.replication.proto.Rows;
 import dev.mailrun.replication.proto.Rows.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -59,14 +61,17 @@ public final class RowCodec {
     return computeChecksum(rows.getData()) == rows.getChecksum();
   }
 
-  /** Decodes rows that are {@linkplain #isIntact intact}. */
+  /** Decodes rows that are {@linkplain #isIntact intact}. The values are views of {@code rows}. */
+  @SuppressWarnings("ByteBufferBackingArray")
   public static WriteBatch decode(EncodedRows rows) {
     WriteBatch batch = new WriteBatch();
-    CodedInputStream input = rows.getData().newCodedInput();
+    ByteBuffer bytes = ByteStrings.viewBytes(rows.getData());
+    CodedInputStream input =
+        CodedInputStream.newInstance(bytes.array(), bytes.position(), bytes.remaining());
     try {
       while (input.readTag() != 0) {
         int outerLimit = input.pushLimit(input.readRawVarint32());
-        readRow(input, batch);
+        batch.add(readRow(input, bytes));
         input.popLimit(outerLimit);
       }
     } catch (IOException e) {
@@ -96,26 +101,29 @@ public final class RowCodec {
     }
   }
 
-  private static void readRow(CodedInputStream input, WriteBatch batch) throws IOException {
+  @SuppressWarnings("ByteBufferBackingArray")
+  private static Mutation readRow(CodedInputStream input, ByteBuffer bytes) throws IOException {
     int formatId = 0;
     byte[] key = NO_KEY;
-    byte[] value = null;
+    byte[] array = null;
+    int offset = 0;
+    int length = 0;
 
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (WireFormat.getTagFieldNumber(tag)) {
         case Row.TABLE_FORMAT_ID_FIELD_NUMBER -> formatId = input.readInt32();
         case Row.KEY_FIELD_NUMBER -> key = input.readByteArray();
-        case Row.VALUE_FIELD_NUMBER -> value = input.readByteArray();
+        case Row.VALUE_FIELD_NUMBER -> {
+          array = bytes.array();
+          length = input.readRawVarint32();
+          offset = bytes.position() + input.getTotalBytesRead();
+          input.skipRawBytes(length);
+        }
 
         default -> throw new IllegalStateException("a row has unsupported tag " + tag);
       }
     }
-    if (value == null) {
-      batch.delete(findTable(formatId), key);
-
-    } else {
-      batch.put(findTable(formatId), key, value);
-    }
+    return new Mutation(findTable(formatId), key, array, offset, length);
   }
 
   private static Table findTable(int formatId) {
@@ -129,7 +137,7 @@ public final class RowCodec {
 
   private static int computeChecksum(ByteString data) {
     CRC32C checksum = new CRC32C();
-    checksum.update(data.asReadOnlyByteBuffer());
+    checksum.update(ByteStrings.viewBytes(data));
     return (int) checksum.getValue();
   }
 }

@@ -34,15 +34,19 @@ final class BatchRouter {
   private static final class Change {
     final byte[] key;
     final @Nullable RecordEntry previous;
-    byte @Nullable [] value;
+
+    /** The last mutation of the record, with {@link #key}. */
+    Mutation mutation;
+
     long listingKey;
     long dueKey;
     boolean changesRetention;
     boolean addsListing;
     boolean deletesListing;
 
-    Change(byte[] key, @Nullable RecordEntry previous) {
-      this.key = key;
+    Change(Mutation mutation, @Nullable RecordEntry previous) {
+      this.key = mutation.key();
+      this.mutation = mutation;
       this.previous = previous;
       listingKey = previous == null ? IndexKeyCodec.NONE : previous.listingKey();
       dueKey = previous == null ? IndexKeyCodec.NONE : previous.dueKey();
@@ -85,7 +89,7 @@ final class BatchRouter {
     for (Mutation mutation : batch.getMutations()) {
       byte[] logKey = LogKeys.encodeKey(mutation.table(), mutation.key());
       if (logKey != null) {
-        recordMutations.add(new Mutation(mutation.table(), logKey, mutation.value()));
+        recordMutations.add(mutation.withKey(logKey));
       } else {
         otherMutations.add(mutation);
       }
@@ -105,8 +109,8 @@ final class BatchRouter {
     byte[] key = mutation.key();
     Change change =
         changesByKey.computeIfAbsent(
-            ByteBuffer.wrap(key), _ -> new Change(key, log.index.findEntry(key)));
-    change.value = mutation.value();
+            ByteBuffer.wrap(key), _ -> new Change(mutation, log.index.findEntry(key)));
+    change.mutation = mutation;
   }
 
   /** Applies {@code mutation} to the entry of its run, or returns false. */
@@ -147,10 +151,10 @@ final class BatchRouter {
   }
 
   private boolean tryDeleteRowOfUnchangedRun(Mutation deletion, byte[] runKey) {
-    var change = new Change(runKey, log.index.findEntry(runKey));
+    var change = new Change(new Mutation(Table.RUNS, runKey, null), log.index.findEntry(runKey));
     boolean hasRow = tryDeleteRow(change, deletion);
     if (hasRow) {
-      change.value = store.get(Table.RUNS, runKey);
+      change.mutation = new Mutation(Table.RUNS, runKey, store.get(Table.RUNS, runKey));
       changesByKey.put(ByteBuffer.wrap(runKey), change);
     }
     return hasRow;
@@ -160,17 +164,17 @@ final class BatchRouter {
     WriteBatch orderedBatch = log.getOrderedBatch();
     Table table = LogKeys.decodeTable(change.key);
     byte[] key = LogKeys.decodeKey(change.key);
-    byte[] value = change.value;
-    if (value != null && belongsInLog(change, table, value)) {
+    Mutation mutation = change.mutation;
+    if (!mutation.isDelete() && belongsInLog(change, table, mutation.length())) {
       boolean isNewRun = change.addsListing && !change.deletesListing;
       if (change.previous == null && !isNewRun && mayBeInOrderedStore(table, key)) {
         orderedBatch.delete(table, key);
       }
-      log.putRecord(change.previous, change.key, value, change.listingKey, change.dueKey);
+      log.putRecord(change.previous, mutation, change.listingKey, change.dueKey);
       return;
     }
-    if (value != null || change.previous == null) {
-      orderedBatch.add(new Mutation(table, key, value));
+    if (!mutation.isDelete() || change.previous == null) {
+      orderedBatch.add(mutation.withKey(key));
     }
     log.keyCodec.unpackRow(change.listingKey, key, orderedBatch);
     log.keyCodec.unpackRow(change.dueKey, key, orderedBatch);
@@ -192,8 +196,8 @@ final class BatchRouter {
   }
 
   /** The limits of the index are checked against committed writes, so one batch can exceed them. */
-  private boolean belongsInLog(Change change, Table table, byte[] value) {
-    if (RecordEntry.computeStoredBytes(change.key, value) > RecordEntry.MAX_STORED_BYTES
+  private boolean belongsInLog(Change change, Table table, int valueBytes) {
+    if (RecordEntry.computeStoredBytes(change.key, valueBytes) > RecordEntry.MAX_STORED_BYTES
         || log.manifest.getSegments().size() >= settings.maxSegmentCount()) {
       return false;
     }
@@ -201,7 +205,7 @@ final class BatchRouter {
       return true;
     }
     boolean isEligible =
-        table == Table.RUNS ? !mayBeClosed(change) : value.length >= settings.minItemBytes();
+        table == Table.RUNS ? !mayBeClosed(change) : valueBytes >= settings.minItemBytes();
     return isEligible
         && log.index.getEntryBytes()
             < settings.getMaxEntryBytes() / (table == Table.RUNS ? 1 : ITEM_DIVISOR)

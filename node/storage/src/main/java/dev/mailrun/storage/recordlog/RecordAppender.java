@@ -1,8 +1,10 @@
 package dev.mailrun.storage.recordlog;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.storage.disk.Checksums;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordAppender {
   private static final int MAX_BLOCK_BYTES = 4096;
   private static final int BLOCKS_PER_BUFFER = 64;
+  private static final byte[] ZEROS = new byte[MAX_BLOCK_BYTES];
 
   private final RecordManifest manifest;
   private final int segmentBytes;
@@ -22,8 +25,11 @@ final class RecordAppender {
   private final ByteBuffer encodedChecksum = ByteBuffer.allocate(Checksums.BYTES);
   private final CRC32C checksum = new CRC32C();
 
-  /** The end of the segment, from the block at {@link #bufferOffset} on. */
-  private final byte[] buffer;
+  /**
+   * The end of the segment, from the block at {@link #bufferOffset} on. It is direct, because a
+   * write first copies any other buffer.
+   */
+  private final ByteBuffer buffer;
 
   private int bufferOffset;
   private int bufferedBytes;
@@ -35,29 +41,31 @@ final class RecordAppender {
     this.manifest = manifest;
     this.segmentBytes = segmentBytes;
     this.blockBytes = Math.min(MAX_BLOCK_BYTES, Math.ceilDiv(segmentBytes, BLOCKS_PER_BUFFER));
-    this.buffer = new byte[blockBytes * BLOCKS_PER_BUFFER];
+    this.buffer = ByteBuffer.allocateDirect(blockBytes * BLOCKS_PER_BUFFER);
     this.segment = segment;
     if (segment != null) {
       bufferedBytes = segment.getDataBytes() % blockBytes;
       bufferOffset = segment.getDataBytes() - bufferedBytes;
-      segment.file.readBytes(bufferOffset, ByteBuffer.wrap(buffer, 0, bufferedBytes));
+      segment.file.readBytes(bufferOffset, buffer.slice(0, bufferedBytes));
     }
   }
 
-  RecordEntry appendRecord(byte[] key, byte[] value, long listingKey, long dueKey) {
+  RecordEntry appendRecord(Mutation put, long listingKey, long dueKey) {
+    byte[] key = put.key();
+    byte[] array = requireNonNull(put.array());
     if (segment == null) {
       segment = manifest.createSegment();
     }
-    long location = segment.getNextLocation(RecordEntry.computeStoredBytes(key, value));
+    long location = segment.getNextLocation(RecordEntry.computeStoredBytes(key, put.length()));
     var entry = new RecordEntry(key, segment.id, location, listingKey, dueKey);
     entry.writeTo(encodedEntry, 0);
     checksum.reset();
     checksum.update(encodedEntry.array(), 0, entry.getEncodedBytes());
-    checksum.update(value, 0, value.length);
+    checksum.update(array, put.offset(), put.length());
     int storedChecksum = segment.file.maskChecksum(checksum);
-    appendBytes(segment, encodedChecksum.putInt(0, storedChecksum).array(), Checksums.BYTES);
-    appendBytes(segment, encodedEntry.array(), entry.getEncodedBytes());
-    appendBytes(segment, value, value.length);
+    appendBytes(segment, encodedChecksum.putInt(0, storedChecksum).array(), 0, Checksums.BYTES);
+    appendBytes(segment, encodedEntry.array(), 0, entry.getEncodedBytes());
+    appendBytes(segment, array, put.offset(), put.length());
     segment.addRecord(entry, encodedEntry.array(), storedChecksum);
     if (segment.isFull(segmentBytes)) {
       sealSegment(segment);
@@ -78,22 +86,23 @@ final class RecordAppender {
   @SuppressWarnings("ByteBufferBackingArray")
   private void sealSegment(RecordSegment target) {
     ByteBuffer summary = target.seal();
-    appendBytes(target, summary.array(), summary.limit());
+    appendBytes(target, summary.array(), 0, summary.limit());
     syncRecords();
     segment = null;
     bufferOffset = 0;
     bufferedBytes = 0;
   }
 
-  private void appendBytes(RecordSegment target, byte[] bytes, int length) {
+  private void appendBytes(RecordSegment target, byte[] bytes, int firstIndex, int length) {
     hasUnsyncedBytes = true;
     for (int offset = 0; offset < length; ) {
-      if (bufferedBytes == buffer.length) {
+      if (bufferedBytes == buffer.capacity()) {
         writeBuffer(target);
-        target.file.handle.startWriteback((long) bufferOffset - buffer.length, buffer.length);
+        target.file.handle.startWriteback(
+            (long) bufferOffset - buffer.capacity(), buffer.capacity());
       }
-      int copiedBytes = Math.min(length - offset, buffer.length - bufferedBytes);
-      System.arraycopy(bytes, offset, buffer, bufferedBytes, copiedBytes);
+      int copiedBytes = Math.min(length - offset, buffer.capacity() - bufferedBytes);
+      buffer.put(bufferedBytes, bytes, firstIndex + offset, copiedBytes);
       bufferedBytes += copiedBytes;
       offset += copiedBytes;
     }
@@ -102,10 +111,10 @@ final class RecordAppender {
   /** Keeps a partial block, which the next write repeats with the same first bytes. */
   private void writeBuffer(RecordSegment target) {
     int paddedBytes = Math.ceilDiv(bufferedBytes, blockBytes) * blockBytes;
-    Arrays.fill(buffer, bufferedBytes, paddedBytes, (byte) 0);
-    target.file.handle.write(bufferOffset, ByteBuffer.wrap(buffer, 0, paddedBytes));
+    buffer.put(bufferedBytes, ZEROS, 0, paddedBytes - bufferedBytes);
+    target.file.handle.write(bufferOffset, buffer.slice(0, paddedBytes));
     int partialBytes = bufferedBytes % blockBytes;
-    System.arraycopy(buffer, bufferedBytes - partialBytes, buffer, 0, partialBytes);
+    buffer.put(0, buffer, bufferedBytes - partialBytes, partialBytes);
     bufferOffset += bufferedBytes - partialBytes;
     bufferedBytes = partialBytes;
   }

@@ -51,8 +51,8 @@ record RecordEntry(byte[] key, int segmentId, long location, long listingKey, lo
     return decodeOffset(location) + decodeStoredBytes(location);
   }
 
-  static int computeStoredBytes(byte[] key, byte[] value) {
-    return Checksums.BYTES + KEY_OFFSET + key.length + value.length;
+  static int computeStoredBytes(byte[] key, int valueBytes) {
+    return Checksums.BYTES + KEY_OFFSET + key.length + valueBytes;
   }
 
   static int readEncodedBytes(ByteBuffer buffer, int offset) {

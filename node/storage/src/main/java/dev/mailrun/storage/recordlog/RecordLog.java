@@ -2,6 +2,7 @@ package dev.mailrun.storage.recordlog;
 
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.disk.Disk;
@@ -77,19 +78,22 @@ final class RecordLog implements AutoCloseable {
     return orderedBatch;
   }
 
-  /** Appends a record, which replaces that of {@code previous} unless that is null. */
-  void putRecord(
-      @Nullable RecordEntry previous, byte[] key, byte[] value, long listingKey, long dueKey) {
+  /**
+   * Appends the value of {@code put}, which has a log key. It replaces that of {@code previous}
+   * unless that is null.
+   */
+  void putRecord(@Nullable RecordEntry previous, Mutation put, long listingKey, long dueKey) {
     if (previous != null) {
       manifest.markObsolete(previous);
     }
-    RecordAppender target = LogKeys.decodeTable(key) == Table.RUNS ? hotAppender : coldAppender;
-    addEntry(target.appendRecord(key, value, listingKey, dueKey));
+    RecordAppender target = put.table() == Table.RUNS ? hotAppender : coldAppender;
+    addEntry(target.appendRecord(put, listingKey, dueKey));
   }
 
   void moveRecord(RecordEntry entry, byte[] value) {
     manifest.markObsolete(entry);
-    addEntry(coldAppender.appendRecord(entry.key(), value, entry.listingKey(), entry.dueKey()));
+    var put = new Mutation(LogKeys.decodeTable(entry.key()), entry.key(), value);
+    addEntry(coldAppender.appendRecord(put, entry.listingKey(), entry.dueKey()));
   }
 
   void removeRecord(RecordEntry entry) {
