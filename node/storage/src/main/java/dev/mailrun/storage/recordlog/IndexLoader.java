@@ -75,8 +75,7 @@ final class IndexLoader {
     }
     index.reserveTables(totalBytesByShard);
     runInParallel(loaders, IndexLoader::loadEntries);
-    index.setClosedRunEntryBytes(
-        loaders.stream().mapToLong(loader -> loader.closedRunEntryBytes).sum());
+    index.finishLoading(loaders.stream().mapToLong(loader -> loader.closedRunEntryBytes).sum());
   }
 
   /** Waits for all loaders even if one fails, because the caller then frees the index. */

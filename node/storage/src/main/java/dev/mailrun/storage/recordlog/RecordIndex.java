@@ -7,12 +7,12 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +37,7 @@ final class RecordIndex implements AutoCloseable {
   /** The shards with a table. Guarded by itself. */
   private final BitSet usedShards = new BitSet();
 
+  private final AtomicLongArray storedBytesBySlot = new AtomicLongArray(Slots.COUNT);
   private final List<Snapshot> snapshots = new CopyOnWriteArrayList<>();
   private final Cleaner.Cleanable cleanable;
   private volatile boolean closed;
@@ -117,9 +118,13 @@ final class RecordIndex implements AutoCloseable {
     requireNonNull(tables.get(shard)).appendEntry(entry, encoded, offset);
   }
 
-  /** Completes the loading. */
-  void setClosedRunEntryBytes(long sizeBytes) {
-    closedRunEntryBytes = sizeBytes;
+  /** Follows the last {@link #loadEntry}. */
+  void finishLoading(long closedRunEntryBytes) {
+    this.closedRunEntryBytes = closedRunEntryBytes;
+    for (int shard : listUsedShards(SlotRange.ALL)) {
+      storedBytesBySlot.addAndGet(
+          shard % Slots.COUNT, requireNonNull(tables.get(shard)).getStoredBytes());
+    }
   }
 
   /** Sets the entry of {@code key}, or removes it if {@code entry} is null. */
@@ -152,14 +157,12 @@ final class RecordIndex implements AutoCloseable {
 
   /** Returns the size of the records of {@code slots} in the log. */
   long getStoredBytes(SlotRange slots) {
-    return Arrays.stream(listUsedShards(slots)).mapToLong(this::getStoredBytes).sum();
-  }
-
-  private long getStoredBytes(int shard) {
-    ShardIndex table = requireNonNull(tables.get(shard));
-    synchronized (table) {
-      return table.getStoredBytes();
+    long sizeBytes = 0;
+    // The controller group has a range beyond the slots of runs.
+    for (int slot = slots.firstSlot(); slot < Math.min(slots.endSlot(), Slots.COUNT); slot++) {
+      sizeBytes += storedBytesBySlot.getOpaque(slot);
     }
+    return sizeBytes;
   }
 
   /** Returns the shards of {@code slots} that have ever had an entry. */
@@ -198,6 +201,9 @@ final class RecordIndex implements AutoCloseable {
   private void countEntry(@Nullable RecordEntry entry, long sign) {
     if (entry != null) {
       long addedBytes = sign * ShardIndex.computeEntryBytes(entry);
+      int slot = LogKeys.decodeShard(entry.key()) % Slots.COUNT;
+      storedBytesBySlot.setOpaque(
+          slot, storedBytesBySlot.getPlain(slot) + sign * entry.getStoredBytes());
       entryBytes += addedBytes;
       closedRunEntryBytes += entry.isClosed() ? addedBytes : 0;
     }

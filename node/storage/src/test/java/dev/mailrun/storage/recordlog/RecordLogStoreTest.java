@@ -372,6 +372,7 @@ class RecordLogStoreTest extends StateStoreContract {
             - ordered.estimateSizeBytes(SlotRange.ALL);
 
     assertThat(estimatedBytes).isCloseTo(fileBytes, withinPercentage(5));
+    assertThat(store.estimateSizeBytes(new SlotRange(Slots.COUNT, Slots.COUNT + 1))).isZero();
   }
 
   @Test
