@@ -29,6 +29,8 @@ public final class WriteAheadLog implements AutoCloseable {
   public static final int MAX_RECORD_BYTES = 17 << 20;
 
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
+  private static final int MIN_BLOCKS_PER_SEGMENT = 64;
+  private static final byte[] ZEROS = new byte[4096];
 
   private final Disk disk;
   private final WalSettings settings;
@@ -83,20 +85,23 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Appends {@code records} atomically, syncs them, and returns their positions. */
   public long[] append(List<ByteString> records) {
-    ByteBuffer buffer = acquireBuffer(computeBatchBytes(records));
+    int batchBytes = computeBatchBytes(records);
     long[] positions = new long[records.size()];
     if (records.isEmpty()) {
       return positions;
     }
     beginWrite();
-    if (needsNewSegment(buffer.remaining())) {
+    if (needsNewSegment(batchBytes)) {
       rollSegment();
     }
+    int paddingBytes = computePaddingBytes(batchBytes);
+    ByteBuffer buffer = acquireBuffer(batchBytes + paddingBytes);
     for (int i = 0; i < positions.length; i++) {
       positions[i] = endPosition + buffer.position();
       new WalRecord(positions[i], nonce, i == positions.length - 1, records.get(i)).encode(buffer);
     }
-    long batchEndPosition = endPosition + buffer.position();
+    long batchEndPosition = endPosition + batchBytes;
+    buffer.put(ZEROS, 0, paddingBytes);
     activeSegment.file().write(activeSegment.getOffset(endPosition), buffer.flip());
     activeSegment.file().sync();
     endPosition = batchEndPosition;
@@ -193,6 +198,16 @@ public final class WriteAheadLog implements AutoCloseable {
       batchBytes = Math.addExact(batchBytes, getStoredBytes(record.size()));
     }
     return batchBytes;
+  }
+
+  /**
+   * Returns the zeros that extend a write to the end of its last block. A recycled file may have
+   * left the page cache, and the kernel would read the rest of that block before the write.
+   */
+  private int computePaddingBytes(int batchBytes) {
+    long endOffset = activeSegment.getOffset(endPosition) + batchBytes;
+    int blockBytes = Math.min(ZEROS.length, settings.segmentBytes() / MIN_BLOCKS_PER_SEGMENT);
+    return Math.clamp(activeFileBytes - endOffset, 0, Math.floorMod(-endOffset, blockBytes));
   }
 
   private ByteBuffer acquireBuffer(int batchBytes) {

@@ -56,6 +56,25 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void appendToARecycledSegmentOverwritesItsLastBlockToTheEnd() {
+    var settings = new WalSettings(1 << 20, 2);
+    WriteAheadLog log = replay(disk).openLog(settings, Runnable::run, random);
+    for (int i = 0; i < 6; i++) {
+      log.append(List.of(createRecord(settings.segmentBytes() - 1024)));
+      log.releaseBelow(log.getEndPosition());
+    }
+
+    log.append(List.of(createRecord(RECORD_BYTES)));
+
+    long endOffset = getOffset(log.getEndPosition());
+    ByteBuffer rest = ByteBuffer.allocate(4096 - (int) endOffset + Long.BYTES);
+    disk.open(findSegment(log.getEndPosition())).read(endOffset, rest);
+    int blockRestBytes = rest.capacity() - Long.BYTES;
+    assertThat(rest.slice(0, blockRestBytes)).isEqualTo(ByteBuffer.allocate(blockRestBytes));
+    assertThat(rest.getLong(blockRestBytes)).as("the next block").isNotZero();
+  }
+
+  @Test
   void oversizedRecordIsRefusedAndTheLogStaysWritable() {
     WriteAheadLog log = openLog(disk);
     assertThatThrownBy(() -> log.append(List.of(createRecord(WriteAheadLog.MAX_RECORD_BYTES + 1))))
