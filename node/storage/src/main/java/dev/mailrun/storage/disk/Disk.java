@@ -70,6 +70,9 @@ public interface Disk {
     /** Starts to transfer written bytes to the disk, which shortens the next {@link #sync}. */
     default void startWriteback(long offset, int sizeBytes) {}
 
+    /** Removes the synced pages that are wholly in a range from the page cache. */
+    default void evictPages(long offset, int sizeBytes) {}
+
     /** Makes the contents and the size durable (fdatasync). */
     void sync();
 

@@ -203,6 +203,11 @@ public final class FileSystemDisk implements Disk {
       getPageCache().startWriteback(offset, sizeBytes);
     }
 
+    @Override
+    public void evictPages(long offset, int sizeBytes) {
+      getPageCache().evictPages(offset, sizeBytes);
+    }
+
     private synchronized PageCache getPageCache() {
       if (pageCache == null) {
         pageCache = new PageCache(path);

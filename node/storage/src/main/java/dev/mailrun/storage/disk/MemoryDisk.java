@@ -47,6 +47,7 @@ public final class MemoryDisk implements Disk {
   private boolean syncsFail;
   private boolean missesCache;
   private int processGeneration;
+  private long evictedBytes;
 
   public MemoryDisk() {
     directories.put("", new Directory());
@@ -87,6 +88,11 @@ public final class MemoryDisk implements Disk {
   /** Fails the writes that would grow the files beyond {@code capacityBytes} in total. */
   public synchronized void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns the total size of the ranges that were evicted from the page cache. */
+  public synchronized long getEvictedBytes() {
+    return evictedBytes;
   }
 
   /** Corrupts one bit, 0 to 7, of the byte at {@code offset}. */
@@ -361,6 +367,13 @@ public final class MemoryDisk implements Disk {
         file.write(Math.toIntExact(offset), buffer);
         lastTimestamp++;
         file.setTimes(new FileTimes(lastTimestamp, lastTimestamp));
+      }
+    }
+
+    @Override
+    public void evictPages(long offset, int sizeBytes) {
+      synchronized (MemoryDisk.this) {
+        evictedBytes += sizeBytes;
       }
     }
 

@@ -19,6 +19,7 @@ final class PageCache implements AutoCloseable {
   private static final int MAX_READ_BYTES = 256 << 10;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_RANDOM = 1;
+  private static final int POSIX_FADV_DONTNEED = 4;
   private static final int RWF_NOWAIT = 8;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final int IOVEC_BYTES = 2 * Long.BYTES;
@@ -96,6 +97,17 @@ final class PageCache implements AutoCloseable {
       }
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call sync_file_range", e);
+    }
+  }
+
+  void evictPages(long offset, long sizeBytes) {
+    try {
+      // A size of 0 would mean the rest of the file.
+      if (descriptor.get() >= 0 && sizeBytes > 0) {
+        Functions.FADVISE.invokeExact(descriptor.get(), offset, sizeBytes, POSIX_FADV_DONTNEED);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call posix_fadvise", e);
     }
   }
 

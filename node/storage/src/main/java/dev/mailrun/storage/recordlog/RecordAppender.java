@@ -33,7 +33,8 @@ final class RecordAppender {
 
   private int bufferOffset;
   private int bufferedBytes;
-  private boolean hasUnsyncedBytes;
+  private int unsyncedBytes;
+  private boolean evictsPages;
   private @Nullable RecordSegment segment;
 
   /** Continues {@code segment}, unless it is null. */
@@ -73,13 +74,22 @@ final class RecordAppender {
     return entry;
   }
 
+  /** Selects whether each later sync removes the records that it covers from the page cache. */
+  void setEvictsPages(boolean evictsPages) {
+    this.evictsPages = evictsPages;
+  }
+
   /** Makes the appended records durable, and reports the new extent to the manifest. */
   void syncRecords() {
-    if (segment != null && hasUnsyncedBytes) {
+    if (segment != null && unsyncedBytes > 0) {
       writeBuffer(segment);
       segment.file.handle.sync();
       manifest.markChanged(segment);
-      hasUnsyncedBytes = false;
+      if (evictsPages) {
+        segment.file.handle.evictPages(
+            (long) bufferOffset + bufferedBytes - unsyncedBytes, unsyncedBytes);
+      }
+      unsyncedBytes = 0;
     }
   }
 
@@ -94,7 +104,7 @@ final class RecordAppender {
   }
 
   private void appendBytes(RecordSegment target, byte[] bytes, int firstIndex, int length) {
-    hasUnsyncedBytes = true;
+    unsyncedBytes += length;
     for (int offset = 0; offset < length; ) {
       if (bufferedBytes == buffer.capacity()) {
         writeBuffer(target);
