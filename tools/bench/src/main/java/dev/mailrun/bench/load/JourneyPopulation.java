@@ -31,7 +31,7 @@ public final class JourneyPopulation implements Population {
   /** One event in this many has its latency reported in the handler's result. */
   private static final int TIMING_INTERVAL = 64;
 
-  /** So many unread events fit a run's record. Further ones would cost three keys each. */
+  /** So many unread events stay in a run's record while its handler reads them. */
   private static final int AGEING_BURST_EVENTS = 6;
 
   private static final int MAX_BUSY_RUNS = 2_048;
