@@ -15,11 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code mailrun bench} and the SDK client against a node process, with TLS and tokens. */
 class BenchTest {
@@ -53,10 +56,12 @@ class BenchTest {
                 "--runs=100",
                 "--rate=100",
                 "--warmup=0s",
-                "--duration=2s",
                 "--addresses=" + cluster.getClientAddresses().getFirst(),
                 "--ca-file=" + credentials.getCaFile(),
                 "--token-file=" + credentials.getTokenFile("admin")));
+    if (Arrays.stream(options).noneMatch(option -> option.startsWith("--duration="))) {
+      arguments.add("--duration=2s");
+    }
     arguments.addAll(List.of(options));
     return TestCluster.runInProcess(arguments.toArray(String[]::new));
   }
@@ -77,6 +82,17 @@ class BenchTest {
     assertThat(report.at("/check/timeouts").asLong()).isPositive();
     assertThat(report.at("/hotRun/acked").asLong()).isPositive();
     assertThat(report.at("/sends/queuedForConnection").asLong(-1)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sdk", "http"})
+  void sendsByKeyAndReachesSubscribers(String sendInterface) throws Exception {
+    var result =
+        runBench("--interface=" + sendInterface, "--keys=send", "--subscribers=9", "--duration=6s");
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    assertThat(result.json().at("/check/events").asLong()).isPositive();
+    assertThat(result.json().at("/subscribers9.sendToHandlerMs/samples").asLong()).isEqualTo(9);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.mailrun.bench.load.BenchException;
 import dev.mailrun.bench.load.HttpSender;
 import dev.mailrun.bench.load.Sender;
 import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.KeyUse;
 import dev.mailrun.bench.model.PreloadManifest;
 import dev.mailrun.bench.model.SavedState;
 import dev.mailrun.bench.model.WorkloadKind;
@@ -130,6 +131,10 @@ public final class BenchCommand implements Callable<Integer> {
       return null;
     }
     PreloadManifest manifest = PreloadManifest.read(preload.manifestFile);
+    if (load.keyUse == KeyUse.SEND) {
+      throw new IllegalArgumentException(
+          "--keys send excludes --manifest, because preloaded runs hold no key");
+    }
     load.kind = manifest.kind();
     load.liveRunCount = manifest.workload().preloadedRunCount();
     return manifest;

@@ -84,6 +84,7 @@ final class Benchmark {
   private final List<StormMeter> stormMeters = new ArrayList<>();
   private final UnrelatedTimeouts unrelatedTimeouts;
   private final PipelineLoad pipelines;
+  private final List<FanOut> fanOuts;
   private long warmupQueuedCount;
 
   Benchmark(Context context, LoadOptions options, Sender sender) {
@@ -97,7 +98,8 @@ final class Benchmark {
     ledger = new ShipmentLedger((int) options.estimateRunCount());
     dispatcher = new Dispatcher(context.client, sender, context.findings);
     shipments =
-        new ShipmentPopulation(workload, ledger, liveRunCount, dispatcher, context.findings);
+        new ShipmentPopulation(
+            workload, ledger, liveRunCount, options.keyUse, dispatcher, context.findings);
     journeys =
         new JourneyPopulation(workload, options.kind.getWorkflow(), dispatcher, context.findings);
     int busyRunCount =
@@ -109,6 +111,13 @@ final class Benchmark {
     unrelatedTimeouts = new UnrelatedTimeouts(context.client, workload.prefix(), context.timeout);
     hotTimeline = new Timeline(plan.getTotalSeconds());
     pipelines = new PipelineLoad(context, options, workload);
+    fanOuts =
+        options.subscriberCounts.stream()
+            .map(
+                count ->
+                    new FanOut(
+                        context, workload.prefix(), count, (int) options.duration.toSeconds()))
+            .toList();
   }
 
   void run(
@@ -162,12 +171,14 @@ final class Benchmark {
     verifier.finishTrackingRuns(trackingRuns.getLedgers());
     verifier.checkShipments(createProgress("Checking runs", ledger.getRunCount()));
     unrelatedTimeouts.checkRuns(context.findings, context.summary);
+    fanOuts.forEach(FanOut::checkRuns);
     summarizeTimelines();
   }
 
   private PhaseClock prepareRuns() {
     trackingRuns.startRuns(context.timeout);
     pipelines.startRuns(dispatcher);
+    fanOuts.forEach(fanOut -> fanOut.startSubscribers(dispatcher));
     PreloadManifest manifest = context.manifest;
     double millisPerRequest = manifest == null ? startLiveRuns() : adoptLiveRuns(manifest);
     long startMillis = options.startAtMillis;
@@ -297,6 +308,10 @@ final class Benchmark {
           } else if (second == cpuEndSecond) {
             meters.forEach(UsageMeter::stop);
             nodeMeter.stop();
+          }
+          for (int index = 0; index < fanOuts.size(); index++) {
+            // Two seconds apart, so that each is measured alone.
+            fanOuts.get(index).sendIfDue(second - plan.warmupSeconds() - 2 * index);
           }
           printLoadProgress(second, generator.getOpenCount());
         });

@@ -1,12 +1,15 @@
 package dev.mailrun.bench;
 
 import dev.mailrun.bench.load.LoadPlan;
+import dev.mailrun.bench.model.KeyUse;
 import dev.mailrun.bench.model.PayloadSpec;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.bench.model.WorkloadKind;
+import dev.mailrun.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -150,6 +153,21 @@ final class LoadOptions {
   int unrelatedTimeoutCount;
 
   @Option(
+      names = "--keys",
+      paramLabel = "USE",
+      description =
+          "claim: each shipment claims a key. send: it also gets its events by that key (default: none).")
+  KeyUse keyUse = KeyUse.NONE;
+
+  @Option(
+      names = "--subscribers",
+      split = ",",
+      paramLabel = "N",
+      description =
+          "For each of up to three values, a key with N subscribers that gets an event every 6s.")
+  List<Integer> subscriberCounts = new ArrayList<>();
+
+  @Option(
       names = "--split-at",
       split = ",",
       paramLabel = "TIME",
@@ -248,6 +266,21 @@ final class LoadOptions {
     requireRange("--unrelated-timeouts", unrelatedTimeoutCount, 0, 10_000);
     for (Duration spread : stormSpreads) {
       requireRange("--storm-spread in seconds", spread.toSeconds(), 0, duration.toSeconds());
+    }
+    for (int count : subscriberCounts) {
+      requireRange("--subscribers", count, 1, Limits.MAX_SUBSCRIBER_COUNT);
+    }
+    if (subscriberCounts.size() > 3
+        || Set.copyOf(subscriberCounts).size() < subscriberCounts.size()) {
+      throw new IllegalArgumentException("--subscribers takes up to three different values");
+    }
+    if (keyUse != KeyUse.NONE && kind != WorkloadKind.SHORT) {
+      throw new IllegalArgumentException("--keys requires --workload short");
+    }
+    if (keyUse == KeyUse.SEND
+        && waitTimeout.compareTo(warmup.plus(duration).multipliedBy(2)) <= 0) {
+      throw new IllegalArgumentException(
+          "--keys send requires a --wait-timeout that no run reaches, because a key would buffer its later events");
     }
     requireRange("--check-every", checkInterval, 1, 1_000);
     requireRange("--busy-runs", busyRunCount, 1, 10_000);

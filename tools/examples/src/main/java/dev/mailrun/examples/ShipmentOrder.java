@@ -1,6 +1,7 @@
 package dev.mailrun.examples;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,14 +14,30 @@ import org.jspecify.annotations.Nullable;
  * @param paymentDeadline in milliseconds since the epoch; takes precedence over the timeout
  * @param customsTimeoutMs no timeout by default
  * @param deliveryTimeoutMs no timeout by default
+ * @param key a key that the run claims first, so that senders can use it in place of the run ID
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ShipmentOrder(
     @Nullable Long paymentTimeoutMs,
     @Nullable Long paymentDeadline,
     @Nullable Long customsTimeoutMs,
-    @Nullable Long deliveryTimeoutMs) {
+    @Nullable Long deliveryTimeoutMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String key) {
   public static final ShipmentOrder DEFAULT = new ShipmentOrder(null, null, null, null);
+
+  /** Creates an order without a key. */
+  public ShipmentOrder(
+      @Nullable Long paymentTimeoutMs,
+      @Nullable Long paymentDeadline,
+      @Nullable Long customsTimeoutMs,
+      @Nullable Long deliveryTimeoutMs) {
+    this(paymentTimeoutMs, paymentDeadline, customsTimeoutMs, deliveryTimeoutMs, null);
+  }
+
+  public ShipmentOrder withKey(String newKey) {
+    return new ShipmentOrder(
+        paymentTimeoutMs, paymentDeadline, customsTimeoutMs, deliveryTimeoutMs, newKey);
+  }
 
   WaitOptions paymentWait() {
     if (paymentDeadline != null) {

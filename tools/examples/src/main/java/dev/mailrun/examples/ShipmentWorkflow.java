@@ -26,6 +26,9 @@ public final class ShipmentWorkflow implements Workflow<ShipmentOrder, ShipmentR
   @Override
   public ShipmentResult run(WorkflowContext context, @Nullable ShipmentOrder input) {
     ShipmentOrder order = input == null ? ShipmentOrder.DEFAULT : input;
+    if (order.key() != null) {
+      context.claimKey(order.key());
+    }
     List<Milestone> milestones = new ArrayList<>();
 
     milestones.add(

@@ -22,7 +22,21 @@ public final class Event {
 
   /** What is sent. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Content(String runId, EventKey<byte[]> key, String referenceId, byte[] payload) {
+  public record Content(
+      String runId,
+      EventKey<byte[]> key,
+      String referenceId,
+      byte[] payload,
+      @Nullable KeyTarget target) {
+    /** Describes a send by run ID. */
+    public Content(String runId, EventKey<byte[]> key, String referenceId, byte[] payload) {
+      this(runId, key, referenceId, payload, null);
+    }
+
+    Content withTarget(KeyTarget newTarget) {
+      return new Content(runId, key, referenceId, payload, newTarget);
+    }
+
     static Content generate(Workload workload, String runId, EventKey<byte[]> key, int eventIndex) {
       long eventSeed = workload.computeEventSeed(runId, eventIndex);
       return new Content(

@@ -80,7 +80,7 @@ final class HttpBatchSender implements Sender {
     var _ =
         http.sendBatch(
                 body,
-                batch.size(),
+                batch.stream().map(PendingSend::content).toList(),
                 seconds -> batch.forEach(send -> send.onRetryAfter().accept(seconds)))
             .thenAccept(results -> completeSends(batch, results))
             .exceptionally(
@@ -103,8 +103,9 @@ final class HttpBatchSender implements Sender {
     for (PendingSend send : batch) {
       Event.Content event = send.content();
       String fields =
-          "{\"runId\":\""
-              + event.runId()
+          (event.target() == null
+                  ? "{\"runId\":\"" + event.runId()
+                  : "{\"key\":\"" + event.target().key())
               + "\",\"name\":\""
               + event.key().name()
               + "\",\"referenceId\":\""

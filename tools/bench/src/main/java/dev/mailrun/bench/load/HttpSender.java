@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mailrun.bench.load.HttpConnectionPool.Reply;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.ErrorCode;
+import dev.mailrun.sdk.KeySendResult;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.internal.client.ClientTls;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -99,18 +101,20 @@ public final class HttpSender implements Sender, AutoCloseable {
     return execute(
         node -> createSendRequest(node, content),
         onRetryAfter,
-        HttpSender::parseReply,
+        reply -> parseAnswer(content, reply.status(), parseBody(reply)),
         refusal -> refusal);
   }
 
-  /** Posts the JSON of a batch. Each of its {@code eventCount} results throws if it is unknown. */
+  /**
+   * Posts the JSON of a batch. The result of each of its {@code events} throws if it is unknown.
+   */
   CompletableFuture<List<Supplier<SendResult>>> sendBatch(
-      ByteBuf body, int eventCount, IntConsumer onRetryAfter) {
+      ByteBuf body, List<Event.Content> events, IntConsumer onRetryAfter) {
     return execute(
-        node -> createRequest(node, HttpMethod.POST, "/v1/events", body),
+        node -> createRequest(node, HttpMethod.POST, "/v1/events?buffer=true", body),
         onRetryAfter,
-        reply -> parseBatchReply(reply, eventCount),
-        refusal -> Collections.nCopies(eventCount, () -> refusal));
+        reply -> parseBatchReply(reply, events),
+        refusal -> Collections.nCopies(events.size(), () -> refusal));
   }
 
   private <T> CompletableFuture<T> execute(
@@ -162,7 +166,11 @@ public final class HttpSender implements Sender, AutoCloseable {
   }
 
   private FullHttpRequest createSendRequest(Node node, Event.Content content) {
-    String path = "/v1/runs/" + content.runId() + "/events/" + content.key().name();
+    KeyTarget target = content.target();
+    String path =
+        target == null
+            ? "/v1/runs/" + content.runId() + "/events/" + content.key().name()
+            : "/v1/keys/" + target.key() + "/events/" + content.key().name() + "?buffer=true";
     FullHttpRequest request =
         createRequest(node, HttpMethod.POST, path, Unpooled.wrappedBuffer(content.payload()));
     request
@@ -203,24 +211,47 @@ public final class HttpSender implements Sender, AutoCloseable {
     }
   }
 
-  private static SendResult parseReply(Reply reply) {
-    return parseAnswer(reply.status(), parseBody(reply));
-  }
-
-  private static List<Supplier<SendResult>> parseBatchReply(Reply reply, int eventCount) {
+  private static List<Supplier<SendResult>> parseBatchReply(
+      Reply reply, List<Event.Content> events) {
     if (reply.status() != 200) {
-      SendResult refusal = parseReply(reply);
-      return Collections.nCopies(eventCount, () -> refusal);
+      SendResult refusal = parseRunAnswer(reply.status(), parseBody(reply));
+      return Collections.nCopies(events.size(), () -> refusal);
     }
-    List<Supplier<SendResult>> results = new ArrayList<>(eventCount);
+    List<Supplier<SendResult>> results = new ArrayList<>(events.size());
     for (JsonNode answer : parseBody(reply).path("results")) {
-      results.add(() -> parseAnswer(answer.path("status").asInt(), answer));
+      Event.Content event = events.get(results.size());
+      results.add(() -> parseAnswer(event, answer.path("status").asInt(), answer));
     }
     return results;
   }
 
   /** Throws for every answer that is neither an acknowledgement nor a known refusal. */
-  private static SendResult parseAnswer(int status, JsonNode body) {
+  private static SendResult parseAnswer(Event.Content event, int status, JsonNode body) {
+    KeyTarget target = event.target();
+    return target == null
+        ? parseRunAnswer(status, body)
+        : target.convertResult(parseKeyAnswer(status, body));
+  }
+
+  private static ErrorCode parseCode(JsonNode problem) {
+    return ErrorCode.valueOf(problem.path("code").asText().toUpperCase(Locale.ROOT));
+  }
+
+  private static KeySendResult parseKeyAnswer(int status, JsonNode body) {
+    long sequence = body.path("sequence").asLong();
+    Optional<String> runId = Optional.ofNullable(body.path("runId").textValue());
+    return switch (status) {
+      case 202 ->
+          runId.isPresent()
+              ? new KeySendResult.Accepted(runId.get(), sequence)
+              : new KeySendResult.Queued(0);
+      case 200 ->
+          new KeySendResult.Duplicate(runId, sequence, body.path("conflict").asBoolean(true));
+      default -> new KeySendResult.Refused(parseCode(body), body.path("detail").asText());
+    };
+  }
+
+  private static SendResult parseRunAnswer(int status, JsonNode body) {
     long sequence = body.path("sequence").asLong();
     return switch (status) {
       case 202 -> new SendResult.Accepted(sequence);
@@ -229,10 +260,7 @@ public final class HttpSender implements Sender, AutoCloseable {
               sequence,
               body.path("conflict").asBoolean(true),
               RunState.valueOf(body.path("runStatus").asText().toUpperCase(Locale.ROOT)));
-      default ->
-          new SendResult.Refused(
-              ErrorCode.valueOf(body.path("code").asText().toUpperCase(Locale.ROOT)),
-              body.path("detail").asText());
+      default -> new SendResult.Refused(parseCode(body), body.path("detail").asText());
     };
   }
 

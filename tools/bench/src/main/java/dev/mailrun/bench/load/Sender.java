@@ -1,5 +1,6 @@
 package dev.mailrun.bench.load;
 
+import dev.mailrun.sdk.IfUnclaimed;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.SendResult;
@@ -22,11 +23,15 @@ public interface Sender {
   }
 
   static Sender usingSdk(MailrunClient client) {
-    return content ->
-        client.sendAsync(
-            content.runId(),
-            content.key(),
-            content.payload(),
-            ReferenceId.of(content.referenceId()));
+    return content -> {
+      KeyTarget target = content.target();
+      ReferenceId referenceId = ReferenceId.of(content.referenceId());
+      return target == null
+          ? client.sendAsync(content.runId(), content.key(), content.payload(), referenceId)
+          : client
+              .sendToKeyAsync(
+                  target.key(), content.key(), content.payload(), referenceId, IfUnclaimed.BUFFER)
+              .thenApply(target::convertResult);
+    };
   }
 }

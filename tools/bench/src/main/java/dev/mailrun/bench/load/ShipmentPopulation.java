@@ -1,6 +1,7 @@
 package dev.mailrun.bench.load;
 
 import dev.mailrun.bench.model.Findings;
+import dev.mailrun.bench.model.KeyUse;
 import dev.mailrun.bench.model.PhaseClock;
 import dev.mailrun.bench.model.ShipmentLedger;
 import dev.mailrun.bench.model.ShipmentLedger.Flag;
@@ -29,6 +30,7 @@ public final class ShipmentPopulation implements Population {
   private final Dispatcher dispatcher;
   private final Findings findings;
   private final ShipmentOrder order;
+  private final KeyUse keyUse;
   private final int[] liveRunIndexes;
   private IntConsumer finishListener = _ -> {};
 
@@ -36,6 +38,7 @@ public final class ShipmentPopulation implements Population {
       Workload workload,
       ShipmentLedger ledger,
       int liveRunCount,
+      KeyUse keyUse,
       Dispatcher dispatcher,
       Findings findings) {
     this.workload = workload;
@@ -44,6 +47,7 @@ public final class ShipmentPopulation implements Population {
     this.findings = findings;
     this.liveRunIndexes = new int[liveRunCount];
     this.order = workload.createOrder();
+    this.keyUse = keyUse;
   }
 
   /** Sets who receives the index of each run that will get no further event. */
@@ -140,7 +144,15 @@ public final class ShipmentPopulation implements Population {
             workload.formatShipmentId(runIndex),
             Workload.SHIPMENT_EVENTS.get(eventIndex),
             eventIndex);
+    if (keyUse == KeyUse.SEND) {
+      content =
+          content.withTarget(new KeyTarget(formatKey(runIndex), content.runId(), eventIndex + 1L));
+    }
     return new Event(content, sendTick, new LiveRun(liveIndex, runIndex), findings);
+  }
+
+  private String formatKey(int runIndex) {
+    return workload.prefix() + "-parcel-" + runIndex;
   }
 
   private int startRun(ShipmentOrder input, Runnable onStarted) {
@@ -148,7 +160,7 @@ public final class ShipmentPopulation implements Population {
     dispatcher.start(
         workload.formatShipmentId(runIndex),
         ShipmentWorkflow.NAME,
-        input,
+        keyUse == KeyUse.NONE ? input : input.withKey(formatKey(runIndex)),
         () -> {
           ledger.setFlag(runIndex, Flag.STARTED, true);
           onStarted.run();

@@ -45,6 +45,9 @@ public final class Report {
       addLatency("unrelatedTimeouts.deadlineToCloseMs", "unrelated.closed");
       addLatency("steps.sendToResultMs", "steps.sendToResult");
       addBacklogRun();
+      data.histograms().keySet().stream()
+          .filter(name -> name.startsWith(Summary.FAN_OUT_PREFIX))
+          .forEach(name -> addLatency(name, name));
       addClockOffset();
       AgedFigures.addRows(summary, figures);
     }

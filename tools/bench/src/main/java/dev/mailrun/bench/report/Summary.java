@@ -54,6 +54,9 @@ public final class Summary {
   private final List<Second> seconds = new ArrayList<>();
   private final List<String> findings = new ArrayList<>();
 
+  /** Starts the name of each histogram of a key with subscribers, which is also its report row. */
+  public static final String FAN_OUT_PREFIX = "subscribers";
+
   public static String formatStormName(int index) {
     return index == 0 ? "storm" : "storm" + (index + 1);
   }
