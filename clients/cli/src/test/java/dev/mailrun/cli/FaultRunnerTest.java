@@ -51,7 +51,11 @@ class FaultRunnerTest {
             "READS",
             "STEPS",
             "STEP_REPEATS",
-            "SEND_ORDER")) {
+            "SEND_ORDER",
+            "KEY_LOSS",
+            "KEY_DUPLICATES",
+            "KEY_CLAIMS",
+            "KEY_ORDER")) {
       assertThat(result.output()).containsPattern("\n" + promise + " +[1-9][0-9,]* +0 ");
     }
   }

@@ -20,10 +20,10 @@ import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.workload.Operator;
+import dev.mailrun.verification.key.KeyChecker;
+import dev.mailrun.verification.key.KeyHistory;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Waits until the runs and keys of a {@link KeyWorkload} are at rest, and reads their events. */
@@ -73,11 +73,33 @@ public final class KeyAudit {
       cluster.waitUntil(
           key + " has no subscriber and no event", () -> isEmpty(key), Operator.TIMEOUT);
     }
-    Map<String, List<MailboxEvent>> eventsByRunId = new LinkedHashMap<>();
-    workload.listRunIds().forEach(runId -> eventsByRunId.put(runId, listEvents(runId)));
+    KeyHistory history = ledger.history;
+    history.claimantIds.addAll(workload.claimantIds);
+    for (String runId : workload.listRunIds()) {
+      history.mailboxes.put(
+          runId, listEvents(runId).stream().map(KeyAudit::identifyEvent).toList());
+    }
     List<DeadLetter> letters = listDeadLetters();
-    new KeyChecker(ledger, workload.claimantIds, eventsByRunId, letters).check();
+    for (DeadLetter letter : letters) {
+      history.addDeadLetter(
+          identifyEvent(letter.getEvent()), letter.getEvent().getDeadLetter().getRefusedByRunId());
+    }
+    KeyChecker.checkHistory(
+        history,
+        (rule, holds, violation) -> {
+          if (!holds) {
+            throw new Violation("KEY-" + rule, violation.get());
+          }
+        });
     resolveDeadLetters(letters);
+  }
+
+  private static KeyHistory.EventId identifyEvent(MailboxEvent event) {
+    return new KeyHistory.EventId(
+        event.getKey(),
+        event.getName().startsWith(KeyWorkflows.NOTE_PREFIX)
+            ? event.getName()
+            : event.getReferenceId());
   }
 
   private boolean isEmpty(String key) {

@@ -11,6 +11,7 @@ import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.verification.key.KeyHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -61,10 +62,10 @@ public final class KeyWorkflows {
     }
     Duration halfDuration = Duration.ofMillis(member.durationMillis() / 2);
     for (int round = 1; round <= member.roundCount(); round++) {
-      KeyLedger.Tenure tenure =
-          ledger.tenures.computeIfAbsent(
+      KeyHistory.Tenure tenure =
+          ledger.history.tenures.computeIfAbsent(
               context.runId() + "/" + round,
-              _ -> new KeyLedger.Tenure(context.runId(), member.key(), member.subscribes()));
+              _ -> new KeyHistory.Tenure(context.runId(), member.key(), member.subscribes()));
       if (joinKey(context, member, tenure)) {
         context.sleep(halfDuration);
         context.waitForBatch(
@@ -81,7 +82,7 @@ public final class KeyWorkflows {
     return true;
   }
 
-  private boolean joinKey(WorkflowContext context, Member member, KeyLedger.Tenure tenure) {
+  private boolean joinKey(WorkflowContext context, Member member, KeyHistory.Tenure tenure) {
     tenure.calledAt = Math.min(tenure.calledAt, ledger.getHandlerCallTime());
     try {
       if (member.subscribes()) {
@@ -99,10 +100,10 @@ public final class KeyWorkflows {
 
   private boolean sendNotes(WorkflowContext context, Sender sender) {
     for (int index = 0; index < NOTES_PER_SENDER; index++) {
-      var event = new KeyLedger.EventId(sender.key(), NOTE_PREFIX + context.runId() + "/" + index);
-      List<KeyLedger.Attempt> attempts = ledger.listAttempts(event);
+      var event = new KeyHistory.EventId(sender.key(), NOTE_PREFIX + context.runId() + "/" + index);
+      List<KeyHistory.Attempt> attempts = ledger.history.listAttempts(event);
       if (attempts.isEmpty()) {
-        attempts.add(new KeyLedger.Attempt(ledger.getHandlerCallTime(), sender.buffer()));
+        attempts.add(new KeyHistory.Attempt(ledger.getHandlerCallTime(), sender.buffer()));
       }
       ResultCode code = RESULT_CODE_DUPLICATE;
       try {

@@ -14,6 +14,7 @@ import dev.mailrun.simulator.cluster.Gateway;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Clients;
+import dev.mailrun.verification.key.KeyHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -171,7 +172,7 @@ public final class KeyWorkload {
     terminations.forEach(submitter);
     for (List<PlannedCommand> pipeline : pipelines) {
       Gateway client = cluster.getClients().get(random.nextInt(cluster.getClients().size()));
-      ledger.pipelines.add(
+      ledger.history.pipelines.add(
           pipeline.stream().map(planned -> identifyEvent(planned.command())).toList());
       planAfter(
           pipeline.getFirst(),
@@ -199,8 +200,9 @@ public final class KeyWorkload {
         });
   }
 
-  private static KeyLedger.EventId identifyEvent(Command send) {
-    return new KeyLedger.EventId(send.getSend().getKey().getKey(), send.getSend().getReferenceId());
+  private static KeyHistory.EventId identifyEvent(Command send) {
+    return new KeyHistory.EventId(
+        send.getSend().getKey().getKey(), send.getSend().getReferenceId());
   }
 
   /** Repeats a command through random gateways until it has a definite answer. */
@@ -218,11 +220,11 @@ public final class KeyWorkload {
     }
 
     void attempt(Gateway gateway) {
-      var attempt = new KeyLedger.Attempt(ledger.getNow(), command.getSend().getKey().getBuffer());
+      var attempt = new KeyHistory.Attempt(ledger.getNow(), command.getSend().getKey().getBuffer());
       if (command.hasSend()) {
-        ledger.listAttempts(identifyEvent(command)).add(attempt);
+        ledger.history.listAttempts(identifyEvent(command)).add(attempt);
       } else if (command.hasTerminate()) {
-        ledger.terminationTimesByRunId.putIfAbsent(command.getRunId(), ledger.getNow());
+        ledger.history.terminationTimesByRunId.putIfAbsent(command.getRunId(), ledger.getNow());
       }
       gateway.execute(
           client ->
@@ -237,7 +239,7 @@ public final class KeyWorkload {
           });
     }
 
-    private void recordResult(KeyLedger.Attempt attempt, CommandResult result) {
+    private void recordResult(KeyHistory.Attempt attempt, CommandResult result) {
       if (command.hasSend()) {
         ledger.recordAnswer(identifyEvent(command), attempt, result);
       }

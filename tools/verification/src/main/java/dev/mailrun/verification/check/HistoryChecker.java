@@ -89,6 +89,10 @@ public final class HistoryChecker {
     recordsByRunId.forEach(
         (runId, records) -> {
           var run = new RunTrace(runId, records);
+          if (!run.getRecords(KindCase.KEY_SEND).isEmpty()) {
+            new KeyCheck(run, findings).checkRun();
+            return;
+          }
           boolean readBack = !run.getRecords(KindCase.READ_BACK).isEmpty();
           if (findings.expect(Promise.PROGRESS, readBack, runId, () -> "was not read back")) {
             List.of(

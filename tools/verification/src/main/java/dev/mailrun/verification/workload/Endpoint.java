@@ -9,5 +9,8 @@ interface Endpoint {
 
   Answer readRun(TraceRecord.Builder record) throws InterruptedException;
 
+  /** Performs {@code record.key_send}, and adds the answer to it. */
+  Answer sendToKey(TraceRecord.Builder record) throws InterruptedException;
+
   Answer stopRun(String runId, boolean terminate) throws InterruptedException;
 }

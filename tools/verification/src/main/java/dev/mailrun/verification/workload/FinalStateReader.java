@@ -13,6 +13,7 @@ import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.RunState;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Event;
+import dev.mailrun.verification.trace.KeyReadBack;
 import dev.mailrun.verification.trace.Outcome;
 import dev.mailrun.verification.trace.ReadBack;
 import dev.mailrun.verification.trace.TraceRecord;
@@ -23,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -47,10 +49,26 @@ final class FinalStateReader {
   }
 
   void readRuns(Stream<String> runIds) throws InterruptedException {
+    readAll(runIds, this::tryReadRun);
+  }
+
+  void readKeys(Stream<String> keys) throws InterruptedException {
+    readAll(
+        keys,
+        key -> {
+          KeyReadBack readBack = KeyScenario.readBack(client, key);
+          if (readBack.getIsSettled()) {
+            trace.append(TraceRecord.newBuilder().setRunId(key).setKeyReadBack(readBack));
+          }
+          return readBack.getIsSettled();
+        });
+  }
+
+  private void readAll(Stream<String> ids, Predicate<String> tryRead) throws InterruptedException {
     try (var tasks = new TaskGroup(MAX_CONCURRENT_RUN_COUNT)) {
-      for (Iterator<String> iterator = runIds.iterator(); iterator.hasNext(); ) {
-        String runId = iterator.next();
-        tasks.startTask(() -> pollUntilDone(() -> tryReadRun(runId)));
+      for (Iterator<String> iterator = ids.iterator(); iterator.hasNext(); ) {
+        String id = iterator.next();
+        tasks.startTask(() -> pollUntilDone(() -> tryRead.test(id)));
       }
     }
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
+import dev.mailrun.verification.trace.KeySend;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Send;
 import dev.mailrun.verification.trace.Status;
@@ -91,6 +92,27 @@ record HttpEndpoint(
   }
 
   @Override
+  public Answer sendToKey(TraceRecord.Builder record) throws InterruptedException {
+    KeySend.Builder send = record.getKeySendBuilder();
+    String path =
+        "/v1/keys/%s/events/%s?buffer=%b"
+            .formatted(encodeSegment(record.getRunId()), send.getName(), send.getBuffer());
+    return execute(
+        createRequest(path)
+            .header("Content-Type", "application/octet-stream")
+            .header("Idempotency-Key", send.getReferenceId())
+            .POST(BodyPublishers.ofString(send.getReferenceId())),
+        (_, body) -> {
+          send.setRunId(body.path("runId").asText())
+              .setSequence(body.path("sequence").asLong())
+              .setSubscriberCount(body.path("subscriberCount").asInt())
+              .setConflict(body.path("conflict").asBoolean());
+          return Answer.valueOf(
+              "ANSWER_" + body.required("outcome").asText().toUpperCase(Locale.ROOT));
+        });
+  }
+
+  @Override
   public Answer readRun(TraceRecord.Builder record) throws InterruptedException {
     return execute(
         createRequest(record.getRunId(), ""),
@@ -125,9 +147,11 @@ record HttpEndpoint(
   }
 
   private HttpRequest.Builder createRequest(String runId, String suffix) {
-    var request =
-        HttpRequest.newBuilder(URI.create(baseUrl + "/v1/runs/" + encodeSegment(runId) + suffix))
-            .timeout(timeout);
+    return createRequest("/v1/runs/" + encodeSegment(runId) + suffix);
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
+    var request = HttpRequest.newBuilder(URI.create(baseUrl + path)).timeout(timeout);
     return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
   }
 
@@ -156,6 +180,7 @@ record HttpEndpoint(
   private static Answer parseProblem(String statusAndCode) {
     return switch (statusAndCode) {
       case "404 run_not_found" -> Answer.ANSWER_RUN_NOT_FOUND;
+      case "404 key_not_found" -> Answer.ANSWER_KEY_NOT_FOUND;
       case "409 run_closed" -> Answer.ANSWER_RUN_CLOSED;
       case "409 event_closed" -> Answer.ANSWER_EVENT_CLOSED;
       case "413 payload_too_large" -> Answer.ANSWER_PAYLOAD_TOO_LARGE;

@@ -6,6 +6,7 @@ import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.verification.trace.Conventions;
+import dev.mailrun.verification.trace.KeyScript;
 import dev.mailrun.verification.trace.Script;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceWriter;
@@ -36,6 +37,13 @@ public final class RecordingWorkflows {
         .register(
             WorkflowDefinition.of(
                 FOLLOW_UP, Void.class, (context, _) -> recordForwardedEvents(context, trace)))
+        .register(
+            WorkflowDefinition.of(
+                    KeyScenario.WORKFLOW,
+                    byte[].class,
+                    (context, input) ->
+                        KeyScenario.useKey(context, KeyScript.parseFrom(input), trace))
+                .discardUnread(KeyScenario.EVENTS.getFirst(), KeyScenario.EVENTS.getLast()))
         .start();
   }
 

@@ -4,6 +4,8 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
+import dev.mailrun.verification.trace.KeyScript;
+import dev.mailrun.verification.trace.KeySend;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
 import dev.mailrun.verification.trace.Send;
@@ -104,6 +106,19 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
         sdk,
         createSendRecord(name, referenceId, payload),
         (_, record) -> sdk.sendWithStart(record, payload, script));
+  }
+
+  /** Sends to the key that this driver has as its run ID. */
+  void sendToKey(Endpoint firstEndpoint, KeySend send) throws InterruptedException {
+    repeatUntilDefinite(firstEndpoint, createRecord().setKeySend(send), Endpoint::sendToKey);
+  }
+
+  /** The read-back of the key shows whether the run exists. */
+  void startKeyMember(String memberRunId, KeyScript script) throws InterruptedException {
+    repeatUntilDefinite(
+        sdk,
+        createRecord(),
+        (_, _) -> sdk.startRun(memberRunId, KeyScenario.WORKFLOW, script.toByteArray()));
   }
 
   void stopRun(Endpoint firstEndpoint, boolean terminate) throws InterruptedException {

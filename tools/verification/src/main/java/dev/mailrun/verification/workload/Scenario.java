@@ -16,7 +16,8 @@ public enum Scenario {
   LIMITS(0.1),
   STEPS(10),
   PIPELINE(1),
-  LONG(1);
+  LONG(1),
+  KEYS(4);
 
   private final double defaultRate;
 

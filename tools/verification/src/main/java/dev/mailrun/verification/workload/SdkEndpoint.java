@@ -2,6 +2,8 @@ package dev.mailrun.verification.workload;
 
 import dev.mailrun.sdk.ErrorCode;
 import dev.mailrun.sdk.HistoryItem;
+import dev.mailrun.sdk.IfUnclaimed;
+import dev.mailrun.sdk.KeySendResult;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.OutcomeUnknownException;
 import dev.mailrun.sdk.ReferenceId;
@@ -14,6 +16,7 @@ import dev.mailrun.sdk.StartResult;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
+import dev.mailrun.verification.trace.KeySend;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.Script;
 import dev.mailrun.verification.trace.Send;
@@ -71,12 +74,44 @@ record SdkEndpoint(MailrunClient client) implements Endpoint {
   }
 
   Answer startRun(String runId, Script script) {
-    String workflow = RecordingWorkflows.getName(script);
+    return startRun(runId, RecordingWorkflows.getName(script), script.toByteArray());
+  }
+
+  Answer startRun(String runId, String workflow, byte[] input) {
     return classifyFailures(
         () ->
-            client.start(runId, workflow, script.toByteArray()) == StartResult.STARTED
+            client.start(runId, workflow, input) == StartResult.STARTED
                 ? Answer.ANSWER_ACCEPTED
                 : Answer.ANSWER_DUPLICATE);
+  }
+
+  @Override
+  public Answer sendToKey(TraceRecord.Builder record) {
+    KeySend.Builder send = record.getKeySendBuilder();
+    return classifyFailures(
+        () ->
+            switch (client.sendToKey(
+                record.getRunId(),
+                Events.createKey(send.getName()),
+                send.getReferenceIdBytes().toByteArray(),
+                ReferenceId.of(send.getReferenceId()),
+                send.getBuffer() ? IfUnclaimed.BUFFER : IfUnclaimed.REFUSE)) {
+              case KeySendResult.Accepted accepted -> {
+                send.setRunId(accepted.runId()).setSequence(accepted.sequence());
+                yield Answer.ANSWER_ACCEPTED;
+              }
+              case KeySendResult.Queued queued -> {
+                send.setSubscriberCount(queued.subscriberCount());
+                yield Answer.ANSWER_QUEUED;
+              }
+              case KeySendResult.Duplicate duplicate -> {
+                send.setRunId(duplicate.runId().orElse(""))
+                    .setSequence(duplicate.sequence())
+                    .setConflict(duplicate.conflict());
+                yield Answer.ANSWER_DUPLICATE;
+              }
+              case KeySendResult.Refused refused -> convertCode(refused.code());
+            });
   }
 
   @Override
@@ -167,6 +202,7 @@ record SdkEndpoint(MailrunClient client) implements Endpoint {
     return switch (code) {
       case RUN_NOT_FOUND -> Answer.ANSWER_RUN_NOT_FOUND;
       case RUN_CLOSED -> Answer.ANSWER_RUN_CLOSED;
+      case KEY_NOT_FOUND -> Answer.ANSWER_KEY_NOT_FOUND;
       case EVENT_CLOSED -> Answer.ANSWER_EVENT_CLOSED;
       case PAYLOAD_TOO_LARGE -> Answer.ANSWER_PAYLOAD_TOO_LARGE;
       default -> code.isRetryable() ? Answer.ANSWER_RETRY_LATER : Answer.ANSWER_UNEXPECTED;

@@ -76,7 +76,11 @@ public final class Workload implements AutoCloseable {
     long startMillis = TrueTime.getMillis();
     var reader = new FinalStateReader(sdk.client(), trace, settings.settleTimeout());
     for (Scenario scenario : runCounts.keySet()) {
-      reader.readRuns(listRunIds(scenario));
+      if (scenario == Scenario.KEYS) {
+        reader.readKeys(listRunIds(scenario));
+      } else {
+        reader.readRuns(listRunIds(scenario));
+      }
     }
     reader.waitForFollowUpRuns();
     reader.readDeadLetters(runIdPrefix);
@@ -123,6 +127,7 @@ public final class Workload implements AutoCloseable {
       case RECOVERY -> RecoveryScenarios.runCase(run, runIndex);
       case LIMITS -> MailboxScenarios.runLimits(run);
       case STEPS -> StepScenarios.runSlowSteps(run);
+      case KEYS -> KeyScenario.run(run);
       case PIPELINE -> PipelineScenario.run(run);
       case LONG -> StepScenarios.runLongHistory(run, runIndex % 2 == 0);
     }

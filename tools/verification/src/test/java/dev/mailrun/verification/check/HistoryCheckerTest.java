@@ -14,6 +14,7 @@ import static dev.mailrun.verification.trace.Answer.ANSWER_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.Fault;
 import dev.mailrun.verification.trace.Outcome;
@@ -35,6 +36,7 @@ class HistoryCheckerTest {
     var trace = new SampleTrace();
     trace.addParkedRead();
     trace.addContinuation();
+    new SampleKeyTrace(trace, "key");
     trace.addOversizedSend();
     trace.addWorkerFault(WORKER_PID, 1_061, 1_061).addRepeatedAttempt();
 
@@ -372,6 +374,45 @@ class HistoryCheckerTest {
             "a read overlapped a send",
             t -> setTimes(t.read, 1_079, 1_110).getReadBuilder().setEventCount(1)),
         expectPass("a crash delayed a decision", t -> delayDecisionAfterCrash(t, 5_000)));
+  }
+
+  @TestFactory
+  List<DynamicTest> damagedKeysFail() {
+    return List.of(
+        expectKeyViolation(
+            "LOSS",
+            "was acknowledged, but is nowhere",
+            k -> k.addSend(110, Answer.ANSWER_QUEUED, "c")),
+        expectKeyViolation(
+            "DUPLICATES", "has the copies", k -> k.secondMailbox.addReferenceIds("b")),
+        expectKeyViolation(
+            "DUPLICATES", "and then", k -> k.addSend(800, Answer.ANSWER_KEY_NOT_FOUND, "b")),
+        expectKeyViolation("DUPLICATES", "was new twice", k -> k.repeat.setAnswer(ANSWER_ACCEPTED)),
+        expectKeyViolation(
+            "REFUSALS",
+            "was refused, but has",
+            k -> {
+              k.addSend(450, Answer.ANSWER_KEY_NOT_FOUND, "c");
+              k.secondMailbox.addReferenceIds("c");
+            }),
+        expectKeyViolation("CLAIMS", "had at the same time", k -> setTimes(k.secondJoin, 0, 390)),
+        expectKeyViolation(
+            "CLAIMS", "had the key", k -> k.addSend(310, Answer.ANSWER_KEY_NOT_FOUND, "c")),
+        expectKeyViolation(
+            "ORDER",
+            "has a later event before",
+            k -> k.firstMailbox.setReferenceIds(0, "b").setReferenceIds(1, "a")));
+  }
+
+  private static DynamicTest expectKeyViolation(
+      String rule, String message, Consumer<SampleKeyTrace> damage) {
+    return expectViolation(
+        "KEY_" + rule,
+        ".*" + message,
+        trace -> {
+          trace.records.clear();
+          damage.accept(new SampleKeyTrace(trace, "run"));
+        });
   }
 
   private static void readFirstEventAgain(SampleTrace trace) {

@@ -1,17 +1,14 @@
-package dev.mailrun.simulator.key;
+package dev.mailrun.verification.key;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.DeadLetter;
-import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Results;
-import dev.mailrun.simulator.history.Violation;
-import dev.mailrun.simulator.key.KeyLedger.Attempt;
-import dev.mailrun.simulator.key.KeyLedger.EventId;
-import dev.mailrun.simulator.key.KeyLedger.Tenure;
+import dev.mailrun.verification.key.KeyHistory.Attempt;
+import dev.mailrun.verification.key.KeyHistory.EventId;
+import dev.mailrun.verification.key.KeyHistory.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,76 +16,77 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Checks the answers in a {@link KeyLedger} against the final mailboxes and dead letters. */
-final class KeyChecker {
-  private final KeyLedger ledger;
+/** Checks the answers in a {@link KeyHistory} against the final mailboxes and dead letters. */
+public final class KeyChecker {
+  /** The kinds of checks. */
+  public enum Rule {
+    DUPLICATES,
+    LOSS,
+    REFUSALS,
+    CLAIMS,
+    ORDER
+  }
+
+  /** Receives each check. */
+  public interface Listener {
+    void onCheck(Rule rule, boolean holds, Supplier<String> violation);
+  }
+
+  private final KeyHistory history;
+  private final Listener listener;
 
   /** The sequence of each event in each run that has it. */
   private final Map<EventId, Map<String, Long>> locations = new LinkedHashMap<>();
 
-  /** For each dead letter of an event: the run that refused it, or an empty string. */
-  private final Map<EventId, List<String>> refusers = new LinkedHashMap<>();
+  private KeyChecker(KeyHistory history, Listener listener) {
+    this.history = history;
+    this.listener = listener;
+  }
 
-  private final Map<String, List<EventId>> mailboxes = new LinkedHashMap<>();
-  private final Set<String> claimantIds;
+  /** Checks a history whose keys have no queued event. */
+  public static void checkHistory(KeyHistory history, Listener listener) {
+    new KeyChecker(history, listener).check();
+  }
 
-  KeyChecker(
-      KeyLedger ledger,
-      Set<String> claimantIds,
-      Map<String, List<MailboxEvent>> eventsByRunId,
-      List<DeadLetter> letters) {
-    this.ledger = ledger;
-    this.claimantIds = claimantIds;
-    eventsByRunId.forEach(
-        (runId, events) -> {
-          mailboxes.put(runId, events.stream().map(KeyChecker::identifyEvent).toList());
-          for (MailboxEvent event : events) {
-            Long earlier = getLocations(identifyEvent(event)).put(runId, event.getSequence());
-            require(earlier == null, "KEY-DUPLICATES", runId, "has twice", event);
-          }
-        });
-    for (DeadLetter letter : letters) {
-      getRefusers(identifyEvent(letter.getEvent()))
-          .add(letter.getEvent().getDeadLetter().getRefusedByRunId());
+  private void addLocations(String runId, List<EventId> mailbox) {
+    long sequence = 0;
+    for (EventId event : mailbox) {
+      Long earlier =
+          locations.computeIfAbsent(event, _ -> new LinkedHashMap<>()).put(runId, ++sequence);
+      require(earlier == null, Rule.DUPLICATES, runId, "has twice", event);
     }
   }
 
-  private static EventId identifyEvent(MailboxEvent event) {
-    return new EventId(
-        event.getKey(),
-        event.getName().startsWith(KeyWorkflows.NOTE_PREFIX)
-            ? event.getName()
-            : event.getReferenceId());
-  }
-
   private Map<String, Long> getLocations(EventId event) {
-    return locations.computeIfAbsent(event, _ -> new LinkedHashMap<>());
+    return locations.getOrDefault(event, Map.of());
   }
 
   private List<String> getRefusers(EventId event) {
-    return refusers.computeIfAbsent(event, _ -> new ArrayList<>());
+    return history.refusers.getOrDefault(event, List.of());
   }
 
-  void check() {
+  private void check() {
+    history.mailboxes.forEach(this::addLocations);
     locations
         .keySet()
         .forEach(
             event ->
                 require(
-                    ledger.attemptsByEvent.containsKey(event),
-                    "KEY-REFUSALS",
+                    history.attemptsByEvent.containsKey(event),
+                    Rule.REFUSALS,
                     "nobody sent",
                     event));
-    ledger.attemptsByEvent.forEach(
+    history.attemptsByEvent.forEach(
         (event, attempts) -> {
           checkCopies(event, attempts);
           attempts.forEach(attempt -> checkAnswer(event, attempt, attempts));
         });
-    ledger.tenures.values().forEach(this::checkTenure);
-    mailboxes.forEach(this::checkOrder);
-    ledger.pipelines.forEach(this::checkPipeline);
+    history.tenures.values().forEach(this::checkTenure);
+    history.mailboxes.forEach(this::checkOrder);
+    history.pipelines.forEach(this::checkPipeline);
   }
 
   /** An event has one holder, or each of its subscribers once, or else one dead letter. */
@@ -96,23 +94,23 @@ final class KeyChecker {
     List<String> copies = new ArrayList<>(getLocations(event).keySet());
     copies.addAll(getRefusers(event));
     boolean isSingle =
-        copies.stream().anyMatch(runId -> runId.isEmpty() || claimantIds.contains(runId));
+        copies.stream().anyMatch(runId -> runId.isEmpty() || history.claimantIds.contains(runId));
     require(
         copies.size() == (isSingle ? 1 : Set.copyOf(copies).size()),
-        "KEY-DUPLICATES",
+        Rule.DUPLICATES,
         event,
         "has the copies",
         copies);
     require(
         attempts.stream().filter(Attempt::hasStored).count() <= 1,
-        "KEY-DUPLICATES",
+        Rule.DUPLICATES,
         event,
         "was new twice");
     if (attempts.stream().anyMatch(Attempt::isAcknowledged)) {
-      require(!copies.isEmpty(), "KEY-LOSS", event, "was acknowledged, but is nowhere");
+      require(!copies.isEmpty(), Rule.LOSS, event, "was acknowledged, but is nowhere");
     } else if (attempts.stream()
         .noneMatch(attempt -> attempt.result.getCode() == RESULT_CODE_UNKNOWN)) {
-      require(copies.isEmpty(), "KEY-REFUSALS", event, "was refused, but has the copies", copies);
+      require(copies.isEmpty(), Rule.REFUSALS, event, "was refused, but has the copies", copies);
     }
   }
 
@@ -122,14 +120,14 @@ final class KeyChecker {
       require(
           Long.valueOf(result.getSequence())
               .equals(getLocations(event).get(result.getKey().getRunId())),
-          "KEY-LOSS",
+          Rule.LOSS,
           event,
           "was answered",
           result,
           "but is at",
           getLocations(event));
     }
-    require(!result.getConflict(), "KEY-DUPLICATES", event, "conflicts with itself");
+    require(!result.getConflict(), Rule.DUPLICATES, event, "conflicts with itself");
     for (Attempt earlier : attempts) {
       if (earlier.isAcknowledged()
           && earlier.answeredAt < attempt.calledAt
@@ -137,7 +135,7 @@ final class KeyChecker {
         require(
             result.getCode() == RESULT_CODE_DUPLICATE
                 && (earlier.result.getSequence() == 0 || result.getSequence() != 0),
-            "KEY-DUPLICATES",
+            Rule.DUPLICATES,
             event,
             "was answered",
             earlier.result,
@@ -148,15 +146,16 @@ final class KeyChecker {
   }
 
   private void checkTenure(Tenure tenure) {
-    long end = ledger.getCertainEnd(tenure);
+    long end = history.getCertainEnd(tenure);
     boolean hasRival = false;
-    for (Tenure other : ledger.tenures.values()) {
+    for (Tenure other : history.tenures.values()) {
       if (!other.runId.equals(tenure.runId)
           && other.key.equals(tenure.key)
           && !(other.isSubscription && tenure.isSubscription)) {
         require(
-            Math.max(tenure.joinedAt, other.joinedAt) >= Math.min(end, ledger.getCertainEnd(other)),
-            "KEY-CLAIMS",
+            Math.max(tenure.joinedAt, other.joinedAt)
+                >= Math.min(end, history.getCertainEnd(other)),
+            Rule.CLAIMS,
             tenure.runId,
             "and",
             other.runId,
@@ -166,12 +165,12 @@ final class KeyChecker {
       }
     }
     require(
-        tenure.refusedAt == KeyLedger.NEVER || hasRival || ledger.isRestored(),
-        "KEY-CLAIMS",
+        tenure.refusedAt == KeyHistory.NEVER || hasRival || history.hasEarlierCalls,
+        Rule.CLAIMS,
         tenure.runId,
         "was refused the unused",
         tenure.key);
-    ledger.attemptsByEvent.forEach(
+    history.attemptsByEvent.forEach(
         (event, attempts) -> {
           for (Attempt attempt : attempts) {
             if (event.key().equals(tenure.key)
@@ -190,17 +189,19 @@ final class KeyChecker {
         switch (result.getCode()) {
           case RESULT_CODE_KEY_NOT_FOUND -> false;
           case RESULT_CODE_ACCEPTED, RESULT_CODE_EVENT_CLOSED ->
-              !tenure.isSubscription && result.getKey().getRunId().equals(tenure.runId);
+              !tenure.isSubscription
+                  && (result.getKey().getRunId().isEmpty()
+                      || result.getKey().getRunId().equals(tenure.runId));
           // A run that closes without a release may precede its delivery.
           case RESULT_CODE_QUEUED ->
               tenure.isSubscription
                   && result.getKey().getSubscriberCount() > 0
-                  && (hasEvent || tenure.releasedAt == KeyLedger.NEVER);
+                  && (hasEvent || tenure.releasedAt == KeyHistory.NEVER);
           default -> true;
         };
     require(
         isRight,
-        "KEY-CLAIMS",
+        Rule.CLAIMS,
         event,
         "was answered",
         result,
@@ -213,7 +214,7 @@ final class KeyChecker {
   /** A mailbox respects real time, and the order of every other mailbox. */
   private void checkOrder(String runId, List<EventId> mailbox) {
     long joinCalledAt =
-        ledger.tenures.values().stream()
+        history.tenures.values().stream()
             .filter(tenure -> tenure.runId.equals(runId))
             .mapToLong(tenure -> tenure.calledAt)
             .min()
@@ -221,29 +222,31 @@ final class KeyChecker {
     long latestCallTime = Long.MIN_VALUE;
     Map<String, Long> lastSequences = new HashMap<>();
     for (EventId event : mailbox) {
-      List<Attempt> attempts = ledger.listAttempts(event);
+      List<Attempt> attempts = history.listAttempts(event);
       for (Attempt attempt : attempts) {
         require(
             !attempt.hasStored() || attempt.answeredAt > latestCallTime,
-            "KEY-ORDER",
+            Rule.ORDER,
             runId,
             "has a later event before",
             event);
         require(
             !attempt.hasStored() || attempt.buffer || attempt.answeredAt > joinCalledAt,
-            "KEY-CLAIMS",
+            Rule.CLAIMS,
             runId,
             "has the earlier and unbuffered",
             event);
       }
-      latestCallTime = Math.max(latestCallTime, attempts.getFirst().calledAt);
+      latestCallTime =
+          Math.max(
+              latestCallTime, attempts.isEmpty() ? Long.MIN_VALUE : attempts.getFirst().calledAt);
       getLocations(event)
           .forEach(
               (otherId, sequence) -> {
                 Long previous = lastSequences.put(otherId, sequence);
                 require(
                     previous == null || previous < sequence,
-                    "KEY-ORDER",
+                    Rule.ORDER,
                     runId,
                     "and",
                     otherId,
@@ -256,14 +259,14 @@ final class KeyChecker {
   private void checkPipeline(List<EventId> pipeline) {
     Map<String, Long> lastSequences = new HashMap<>();
     for (EventId event : pipeline) {
-      if (ledger.listAttempts(event).getFirst().hasStored()) {
+      if (history.listAttempts(event).getFirst().hasStored()) {
         getLocations(event)
             .forEach(
                 (runId, sequence) -> {
                   Long previous = lastSequences.put(runId, sequence);
                   require(
                       previous == null || previous < sequence,
-                      "KEY-ORDER",
+                      Rule.ORDER,
                       runId,
                       "has the pipelined",
                       event,
@@ -273,11 +276,14 @@ final class KeyChecker {
     }
   }
 
-  private static void require(boolean condition, String promise, Object... description) {
-    if (!condition) {
-      throw new Violation(
-          promise,
-          Arrays.stream(description).map(String::valueOf).collect(Collectors.joining(" ")));
-    }
+  private void require(boolean condition, Rule rule, Object... description) {
+    listener.onCheck(
+        rule,
+        condition,
+        () ->
+            Arrays.stream(description)
+                .map(String::valueOf)
+                .collect(Collectors.joining(" "))
+                .replaceAll("\\s+", " "));
   }
 }
