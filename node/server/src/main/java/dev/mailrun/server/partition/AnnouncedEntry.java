@@ -1,10 +1,7 @@
 package dev.mailrun.server.partition;
 
-import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.cache.ItemPrefetch;
-import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.protocol.CommandBatch;
-import dev.mailrun.server.partition.PinnedCommands.ReadingCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +18,7 @@ final class AnnouncedEntry {
   final CommandBatch header;
 
   final PinnedCommands commands;
-  private final PartitionEngine engine;
+
   private final RunLoader loader;
 
   private final @Nullable ItemRead[] itemReads;
@@ -33,13 +30,12 @@ final class AnnouncedEntry {
       long index,
       CommandBatch header,
       PinnedCommands commands,
-      PartitionEngine engine,
       RunLoader loader,
       ReadBudget readBudget) {
     this.index = index;
     this.header = header;
     this.commands = commands;
-    this.engine = engine;
+
     this.loader = loader;
     itemReads = new ItemRead[commands.getCount()];
     budget = readBudget.getShare(ReadBudget.Purpose.COMMAND);
@@ -47,13 +43,13 @@ final class AnnouncedEntry {
 
   void startLoading() {
     boolean recordsLoaded = true;
-    for (ReadingCommand command : commands.getReadingCommands()) {
-      recordsLoaded = recordsLoaded && commands.getRun(command.position()).isLoaded();
+    for (int position : commands.listReadingPositions()) {
+      recordsLoaded = recordsLoaded && commands.getRun(position).isLoaded();
     }
     if (recordsLoaded) {
       loadItems();
     } else {
-      loader.afterLoads(this::loadItems);
+      loader.afterLoads(commands, this::loadItems);
     }
   }
 
@@ -62,13 +58,8 @@ final class AnnouncedEntry {
       return;
     }
     loaded = true;
-    for (ReadingCommand command : commands.getReadingCommands()) {
-      int position = command.position();
-      RunHandle run = commands.getRun(position);
-      ItemPrefetch prefetch =
-          engine.mayReadItems(run, command.kind())
-              ? engine.createCommandPrefetch(run, commands.getCommand(position))
-              : null;
+    for (int position : commands.listReadingPositions()) {
+      ItemPrefetch prefetch = commands.createPrefetch(position);
       if (prefetch != null) {
         var read = new ItemRead(prefetch, budget.createEmptyReservation());
         itemReads[position] = read;

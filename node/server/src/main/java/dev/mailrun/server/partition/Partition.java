@@ -135,7 +135,7 @@ public final class Partition implements StateMachine.Reloadable {
       listener.onCommandsProposed(proposal.commands.getCount());
       entry =
           new AnnouncedEntry(
-              index, proposal.header, proposal.commands, engine, loader, context.readBudget());
+              index, proposal.header, proposal.commands, loader, context.readBudget());
     }
     entry.startLoading();
     announced.add(entry);
@@ -214,7 +214,7 @@ public final class Partition implements StateMachine.Reloadable {
     var commands = new PinnedCommands(engine, loader);
     batch.getCommandsList().forEach(commands::addCommand);
     CommandBatch header = batch.toBuilder().clearCommands().build();
-    return new AnnouncedEntry(index, header, commands, engine, loader, context.readBudget());
+    return new AnnouncedEntry(index, header, commands, loader, context.readBudget());
   }
 
   @Override

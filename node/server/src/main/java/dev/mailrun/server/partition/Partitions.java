@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,15 @@ public final class Partitions implements StateMachine.Factory {
     List<Leadership> polled = List.copyOf(leaderships);
     polled.forEach(Leadership::poll);
     scheduler.serveFlows();
+    if (context.loop().hasJobThreads()) {
+      context
+          .loop()
+          .tryRunJobs(
+              polled.stream()
+                  .map(leadership -> leadership.getProposer().createProposalJob())
+                  .filter(Objects::nonNull)
+                  .toList());
+    }
     polled.forEach(leadership -> leadership.getProposer().proposeQueued());
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
@@ -14,6 +15,7 @@ import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.replication.Replica;
+import dev.mailrun.transport.Job;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,7 +52,29 @@ final class Proposer {
     /** Whether the partition has taken over the pins of {@link #commands}. */
     private boolean announced;
 
+    /** The entry of {@link #header} and {@link #commands}, or null if those have changed. */
+    private @Nullable ByteString data;
+
     private Proposal() {}
+
+    private void addCommand(Command command, Consumer<CommandResult> callback) {
+      commands.addCommand(command);
+      callbacks.add(callback);
+      data = null;
+    }
+
+    /** Adopts {@code newHeader}, and returns the data of the entry. */
+    private ByteString encodeEntry(CommandBatch newHeader) {
+      if (data == null || !header.equals(newHeader)) {
+        header = newHeader;
+        CommandBatch entry = header.toBuilder().addAllCommands(commands.getCommands()).build();
+        data =
+            engine.getPolicy().getStateMachineVersion() >= 3
+                ? EntryCompression.compressEntry(entry)
+                : entry.toByteString();
+      }
+      return data;
+    }
 
     private boolean isFull() {
       return commands.getCount() == MAX_BATCH_COMMANDS
@@ -74,6 +98,7 @@ final class Proposer {
   private final Map<Long, Proposal> proposalsByIndex = new LinkedHashMap<>();
   private final List<BuildRecord> queuedBuilds = new ArrayList<>();
   private long queuedSinceNanos;
+  private boolean isBlocked;
   private boolean lastBatchMayLag;
   private boolean forkVerificationQueued;
 
@@ -103,8 +128,7 @@ final class Proposer {
       queue.add(new Proposal());
     }
 
-    queue.getLast().commands.addCommand(command);
-    queue.getLast().callbacks.add(callback);
+    queue.getLast().addCommand(command, callback);
   }
 
   void enqueueBuild(BuildRecord record) {
@@ -122,7 +146,8 @@ final class Proposer {
     while (!queue.isEmpty() && canStampEntry() && proposeBatch()) {
       queuedSinceNanos = context.loop().getNanoTime();
     }
-    if (queue.isEmpty()) {
+    isBlocked = !queue.isEmpty();
+    if (!isBlocked) {
       proposeNewerPolicy();
       if ((forkVerificationQueued || !queuedBuilds.isEmpty())
           && !(canStampEntry() && proposeBatch())) {
@@ -197,7 +222,27 @@ final class Proposer {
     return true;
   }
 
-  private boolean proposeBatch() {
+  /**
+   * Returns a job that does most of the next {@link #proposeQueued} ahead of it, or null. A queue
+   * that the log has refused gets none, because each turn would encode all of it again.
+   */
+  @Nullable Job createProposalJob() {
+    if (queue.isEmpty() || isBlocked || !canStampEntry()) {
+      return null;
+    }
+    CommandBatch header = createHeader();
+    int commandCount = queue.stream().mapToInt(proposal -> proposal.commands.getCount()).sum();
+    return new Job(
+        2 * commandCount / PinnedCommands.STEPS_PER_COMMAND,
+        () -> {
+          for (Proposal proposal : queue) {
+            proposal.encodeEntry(header);
+            proposal.commands.ruleOutReads();
+          }
+        });
+  }
+
+  private CommandBatch createHeader() {
     CommandBatch.Builder builder =
         CommandBatch.newBuilder()
             .setEarliest(context.time().getEarliest())
@@ -222,15 +267,13 @@ final class Proposer {
     if (hasNewEpoch()) {
       builder.setCorrectionEpoch(context.time().getEpoch());
     }
-    CommandBatch batch =
-        builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
+    return builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
+  }
+
+  private boolean proposeBatch() {
+    CommandBatch batch = createHeader();
     Proposal proposal = queue.isEmpty() ? new Proposal() : queue.getFirst();
-    CommandBatch entry = batch.toBuilder().addAllCommands(proposal.commands.getCommands()).build();
-    long index =
-        replica.propose(
-            engine.getPolicy().getStateMachineVersion() >= 3
-                ? EntryCompression.compressEntry(entry)
-                : entry.toByteString());
+    long index = replica.propose(proposal.encodeEntry(batch));
     if (index == 0) {
       return false;
     }
@@ -238,7 +281,7 @@ final class Proposer {
     queuedBuilds.clear();
     forkVerificationQueued = false;
     queue.pollFirst();
-    proposal.header = batch;
+
     proposal.proposedNanos = context.loop().getNanoTime();
     proposalsByIndex.put(index, proposal);
     return true;

@@ -34,6 +34,7 @@ final class RunLoader {
   private List<RunHandle> runs = new ArrayList<>();
   private List<ItemRead> itemReads = new ArrayList<>();
   private List<Runnable> callbacks = new ArrayList<>();
+  private List<PinnedCommands> entries = new ArrayList<>();
   private @Nullable Batch currentBatch;
   private long lastBatchNanos;
 
@@ -58,6 +59,12 @@ final class RunLoader {
     callbacks.add(callback);
   }
 
+  /** Does the same for a {@code callback} that looks for the items of {@code entry}. */
+  void afterLoads(PinnedCommands entry, Runnable callback) {
+    entries.add(entry);
+    afterLoads(callback);
+  }
+
   /** Runs {@code callback} after the next batch that completes, which may not be the last. */
   void afterNextBatch(Runnable callback) {
     (currentBatch == null ? callbacks : currentBatch.batchCallbacks).add(callback);
@@ -78,7 +85,8 @@ final class RunLoader {
     if (!hasQueuedWork()) {
       return;
     }
-    var batch = new Batch(runs, itemReads, callbacks);
+    var batch = new Batch(runs, itemReads, entries, callbacks);
+    entries = new ArrayList<>();
     runs = new ArrayList<>();
     itemReads = new ArrayList<>();
     callbacks = new ArrayList<>();
@@ -108,10 +116,16 @@ final class RunLoader {
   private final class Batch {
     private final List<RunHandle> batchRuns;
     private final List<ItemRead> batchReads;
+    private final List<PinnedCommands> batchEntries;
     private final List<Runnable> batchCallbacks;
     private int openPartCount;
 
-    Batch(List<RunHandle> runs, List<ItemRead> reads, List<Runnable> callbacks) {
+    Batch(
+        List<RunHandle> runs,
+        List<ItemRead> reads,
+        List<PinnedCommands> entries,
+        List<Runnable> callbacks) {
+      batchEntries = entries;
       batchRuns = runs;
       batchReads = reads;
       batchCallbacks = callbacks;
@@ -179,6 +193,9 @@ final class RunLoader {
       completion.run();
       if (--openPartCount == 0) {
         currentBatch = null;
+        if (context.loop().hasJobThreads() && !batchEntries.isEmpty()) {
+          context.loop().tryRunJobs(PinnedCommands.createReadJobs(batchEntries));
+        }
         batchCallbacks.forEach(Runnable::run);
         startRead();
       }
