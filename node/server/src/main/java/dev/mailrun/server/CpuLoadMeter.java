@@ -3,6 +3,7 @@ package dev.mailrun.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.mailrun.transport.netty.NettyEventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 
@@ -16,16 +17,27 @@ final class CpuLoadMeter {
   private final int coreCount = Runtime.getRuntime().availableProcessors();
   private long lastPollNanos = System.nanoTime();
   private long lastProcessNanos = system.getProcessCpuTime();
-  private long lastLoopNanos = threads.getCurrentThreadCpuTime();
+  private final NettyEventLoop loop;
+  private long lastLoopNanos;
 
   /** A process that starts is busy. */
   private double load = 1;
+
+  CpuLoadMeter(NettyEventLoop loop) {
+    this.loop = loop;
+    lastLoopNanos = readLoopNanos();
+  }
+
+  /** A loop that waits for its jobs uses no CPU, but can take no other work either. */
+  private long readLoopNanos() {
+    return threads.getCurrentThreadCpuTime() + loop.getJobWaitNanos();
+  }
 
   /** Returns the use of the loop's core or of all cores, whichever is higher. */
   int pollLoadPercent() {
     long elapsedNanos = System.nanoTime() - lastPollNanos;
     long processNanos = system.getProcessCpuTime() - lastProcessNanos;
-    long loopNanos = threads.getCurrentThreadCpuTime() - lastLoopNanos;
+    long loopNanos = readLoopNanos() - lastLoopNanos;
     lastPollNanos += elapsedNanos;
     lastProcessNanos += processNanos;
     lastLoopNanos += loopNanos;

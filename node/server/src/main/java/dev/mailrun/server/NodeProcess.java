@@ -163,7 +163,7 @@ public final class NodeProcess implements AutoCloseable {
                 registry,
                 this::halt));
 
-    newNode.setCpuLoadMeter(new CpuLoadMeter()::pollLoadPercent);
+    newNode.setCpuLoadMeter(new CpuLoadMeter(loop)::pollLoadPercent);
     newNode.setWarmingUp(settings.warmUp().isPositive());
     newNode.start(
         () -> {

@@ -19,6 +19,8 @@ final class JobThreads implements AutoCloseable {
   /** It wakes the thread that was active last, whose caches are the warmest. */
   private final ForkJoinPool pool;
 
+  private long waitNanos;
+
   JobThreads(String threadName, int threadCount) {
     pool =
         new ForkJoinPool(
@@ -31,6 +33,10 @@ final class JobThreads implements AutoCloseable {
             },
             null,
             /* asyncMode= */ false);
+  }
+
+  long getWaitNanos() {
+    return waitNanos;
   }
 
   boolean tryRunJobs(List<Job> jobs) {
@@ -47,7 +53,9 @@ final class JobThreads implements AutoCloseable {
       pool.execute(runUnclaimedTasks);
     }
     runUnclaimedTasks.run();
+    long waitStartNanos = System.nanoTime();
     tasks.forEach(JobThreads::awaitTask);
+    waitNanos += System.nanoTime() - waitStartNanos;
     return true;
   }
 

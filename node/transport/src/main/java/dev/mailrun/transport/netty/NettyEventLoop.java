@@ -183,6 +183,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     var unused = loop.terminationFuture().addListener(terminated -> threads.close());
   }
 
+  /**
+   * Returns for how long the loop has waited for jobs on other threads. It is called on the loop.
+   */
+  public long getJobWaitNanos() {
+    JobThreads threads = jobThreads;
+    return threads == null ? 0 : threads.getWaitNanos();
+  }
+
   @Override
   public boolean hasJobThreads() {
     return jobThreads != null;
