@@ -213,7 +213,11 @@ public final class Node {
    * @return completes on {@code loop}
    */
   CompletableFuture<ClusterClient> createClientOn(EventLoop loop, Network network) {
-    var bridge = new LoopBridge(environment.loop(), loop, LoopBridge.Settings.DEFAULT);
+    var bridge =
+        new LoopBridge(
+            environment.loop(),
+            loop,
+            LoopBridge.Settings.DEFAULT.withWindowBytes(LoopbackNetwork.HIGH_WATER_BYTES));
     var random = new SplittableRandom(environment.random().nextLong());
     CompletableFuture<ClusterClient> created =
         CompletableFuture.supplyAsync(

@@ -12,7 +12,11 @@ import java.util.function.Supplier;
 
 /** Connects a node to its own client port in memory, and to every other address as usual. */
 public final class LoopbackNetwork implements Network {
-  private static final int HIGH_WATER_BYTES = 16 << 20;
+  /**
+   * One connection carries the answers for many HTTP clients. A query that finds it unwritable must
+   * repeat its reads, so it holds many of the largest answers.
+   */
+  public static final int HIGH_WATER_BYTES = 16 << 20;
 
   private final EventLoop loop;
   private final Network network;

@@ -32,6 +32,10 @@ public final class LoopBridge {
    */
   public record Settings(int windowBytes, Consumer<Exception> failureListener) {
     public static final Settings DEFAULT = new Settings(2 << 20, LoopBridge::logFailure);
+
+    public Settings withWindowBytes(int byteCount) {
+      return new Settings(byteCount, failureListener);
+    }
   }
 
   final EventLoop handlerLoop;
