@@ -91,3 +91,8 @@ slots, or the store orders these rows by label within groups of slots, and filte
 
 In the `labels` scenario a run's stage only increases, so every answer is a lower bound for each later read, search and count.
 With the wait for the checkpoint removed, 20 of 20 seeds fail.
+
+The scenario also found that concurrent counts could starve each other, in about one seed in ten. Each sent its 32 queries at
+once and ended at the first overload, so on a node that admits few queries none finished. A count now starts with one query,
+grows with each answer, and after an overload continues with one that the client repeats. The counts above were timed before
+that change, which adds about two rounds of queries.

@@ -2,6 +2,8 @@ package dev.mailrun.protocol;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -40,42 +42,11 @@ public final class RunSearch {
 
   /** Returns a result with the number of all matches, or the refusal of one of the queries. */
   public CompletableFuture<QueryResult> countRuns() {
-    var total = new CompletableFuture<QueryResult>();
-    var counts = CompletableFuture.completedFuture(0L);
+    List<ListRuns> ranges = new ArrayList<>();
     for (int slot = 0; slot < Slots.COUNT; slot += SLOTS_PER_RANGE) {
-      ListRuns range = selectRange(startAt(slot).setCountOnly(true).build(), SLOTS_PER_RANGE);
-      counts =
-          counts.thenCombine(countRange(range, 0, new CompletableFuture<>(), total), Long::sum);
+      ranges.add(selectRange(startAt(slot).setCountOnly(true).build(), SLOTS_PER_RANGE));
     }
-    var unused =
-        counts.thenAccept(
-            count ->
-                total.complete(
-                    QueryResult.newBuilder().setCode(RESULT_CODE_OK).setRunCount(count).build()));
-    return total;
-  }
-
-  /** Completes {@code count}, or else {@code total} with a refusal, which ends all ranges. */
-  private CompletableFuture<Long> countRange(
-      ListRuns range,
-      long earlierCount,
-      CompletableFuture<Long> count,
-      CompletableFuture<QueryResult> total) {
-    var unused =
-        executeQuery(range)
-            .thenAccept(
-                page -> {
-                  long sum = earlierCount + page.getRunCount();
-                  if (page.getCode() != RESULT_CODE_OK) {
-                    total.complete(page);
-                  } else if (hasReachedEnd(page, range)) {
-                    count.complete(sum);
-                  } else if (!total.isDone()) {
-                    ListRuns rest = range.toBuilder().setCursor(page.getNextCursor()).build();
-                    var ignored = countRange(rest, sum, count, total);
-                  }
-                });
-    return count;
+    return new RunCounter(ranges, this::executeQuery).countRuns();
   }
 
   /**
@@ -148,7 +119,7 @@ public final class RunSearch {
     return page.hasNextCursor() && page.getNextCursor().getAfterKey().isEmpty();
   }
 
-  private static boolean hasReachedEnd(QueryResult page, ListRuns range) {
+  static boolean hasReachedEnd(QueryResult page, ListRuns range) {
     return !page.hasNextCursor() || page.getNextCursor().getSlot() >= range.getEndSlot();
   }
 

@@ -5,6 +5,7 @@ import static dev.mailrun.engine.Commands.createEntry;
 import static dev.mailrun.engine.Commands.createStart;
 import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,8 +25,10 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.StepEntry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -114,6 +117,29 @@ class RunSearchTest {
         .isEqualTo(RESULT_CODE_UNAVAILABLE);
     isRefused = query -> false;
     assertThat(page.getRunsCount() + listRunIds(filter).size()).isEqualTo(50);
+  }
+
+  @Test
+  void countFinishesOnANodeThatAdmitsTwoQueries() {
+    IntStream.range(0, 50).forEach(index -> partition.startRun("r" + index));
+    partition.writeCheckpoint();
+    var overload = QueryResult.newBuilder().setCode(RESULT_CODE_OVERLOADED).build();
+    Queue<Runnable> admitted = new ArrayDeque<>();
+
+    CompletableFuture<QueryResult> total =
+        new RunSearch(
+                ListRuns.getDefaultInstance(),
+                query ->
+                    admitted.size() == 2
+                        ? CompletableFuture.completedFuture(overload)
+                        : CompletableFuture.supplyAsync(
+                            () -> executeQuery(query).join(), admitted::add))
+            .countRuns();
+    while (!admitted.isEmpty()) {
+      admitted.remove().run();
+    }
+
+    assertThat(total).isCompletedWithValueMatching(result -> result.getRunCount() == 50);
   }
 
   @Test

@@ -115,6 +115,10 @@ interface Call {
       this.waitEndNanos = nowNanos + MILLISECONDS.toNanos(Queries.getWaitMillis(query));
     }
 
+    boolean retriesOverload() {
+      return query.getSearchRuns().getRetriesOverload();
+    }
+
     @Override
     public int computeSlot() {
       return Queries.computeSlot(query);

@@ -482,8 +482,11 @@ public final class ClusterClient {
     if (!(operation.call instanceof Call.OfQuery)) {
       getWindow(operation.slot).recordRefusal(loop.getNanoTime());
     }
-    if (operation.inDoubt || operation.resultPending) {
-      // The caller could only repeat the command, so giving up would not reduce the load.
+    if (operation.inDoubt
+        || operation.resultPending
+        || (operation.call instanceof Call.OfQuery read && read.retriesOverload())) {
+      // The caller could only repeat the command or a whole count, so giving up would not reduce
+      // the load.
       backOff(operation);
     } else {
       complete(operation, response);
