@@ -52,15 +52,7 @@ public final class HistoryBlocks {
    * @throws IllegalStateException if the block is corrupt, or has an unknown encoding
    */
   public static List<HistoryEntry> decodeBlock(HistoryBlock block) {
-    ByteString content =
-        switch (block.getEncodingCase()) {
-          case PLAIN_CONTENT -> block.getPlainContent();
-          case LZ4_CONTENT ->
-              Lz4.PURE_JAVA.decompress(block.getLz4Content(), block.getContentBytes());
-          case ENCODING_NOT_SET ->
-              throw new IllegalStateException(
-                  "A history block has an encoding that this release lacks");
-        };
+    ByteString content = getContent(block, Lz4.PURE_JAVA);
     try {
       CodedInputStream input = content.newCodedInput();
       input.enableAliasing(true);
@@ -69,6 +61,21 @@ public final class HistoryBlocks {
       throw new IllegalStateException(
           "A history block of " + block.getEntryCount() + " entries is corrupt", e);
     }
+  }
+
+  /** Returns {@code block} without compression. It must come from a node's own store. */
+  public static HistoryBlock decompressBlock(HistoryBlock block) {
+    return block.toBuilder().setPlainContent(getContent(block, Lz4.getFastest())).build();
+  }
+
+  private static ByteString getContent(HistoryBlock block, Lz4 lz4) {
+    return switch (block.getEncodingCase()) {
+      case PLAIN_CONTENT -> block.getPlainContent();
+      case LZ4_CONTENT -> lz4.decompress(block.getLz4Content(), block.getContentBytes());
+      case ENCODING_NOT_SET ->
+          throw new IllegalStateException(
+              "A history block has an encoding that this release lacks");
+    };
   }
 
   /**

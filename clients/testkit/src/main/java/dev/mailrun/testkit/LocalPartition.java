@@ -62,6 +62,9 @@ final class LocalPartition {
   /** Moves the clock to {@code newTime}, unless that is in the past. */
   void advanceTo(long newTime) {
     time = Math.max(time, newTime);
+    if (engine.getNextExpiryTime(0) <= time) {
+      beginBatch();
+    }
   }
 
   void schedule(Table index, String runId, long dueTime) {
@@ -84,13 +87,17 @@ final class LocalPartition {
     if (refusal != null) {
       return refusal;
     }
+    beginBatch();
+    return callPinned(command.getRunId(), run -> applyToHandle(run, command));
+  }
+
+  private void beginBatch() {
     engine.beginBatch(
         CommandBatch.newBuilder()
             .setEarliest(time)
             .setLatest(time)
             .setPolicy(PartitionEngine.DEFAULT_POLICY)
             .build());
-    return callPinned(command.getRunId(), run -> applyToHandle(run, command));
   }
 
   private CommandResult applyToHandle(RunHandle run, Command command) {

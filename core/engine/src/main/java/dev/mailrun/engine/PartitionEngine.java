@@ -1,6 +1,7 @@
 package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.archive.ArchivedRun;
 import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.engine.cache.ItemPrefetch;
@@ -29,6 +30,7 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.task.Tasks;
+import dev.mailrun.engine.time.Millis;
 import dev.mailrun.engine.wait.TimeoutHolds;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
@@ -256,19 +258,31 @@ public final class PartitionEngine {
   /** Returns a prefetch for {@link #query}, or null if the query needs no store read. */
   public @Nullable ItemPrefetch createQueryPrefetch(RunHandle handle, Query query) {
     LogContext current = state.getContext();
+    if (handle.isArchived()) {
+      return createHistoryPrefetch(handle);
+    }
     return handle.createPrefetch(copy -> QueryHandlers.answerQuery(copy, query, current));
   }
 
   /** Returns false if no command of {@code kind} needs {@link #createCommandPrefetch}. */
   public boolean mayReadItems(RunHandle handle, Command.KindCase kind) {
-    return CommandHandlers.getHandler(kind).mayReadItems(handle);
+    return handle.isArchived() || CommandHandlers.getHandler(kind).mayReadItems(handle);
   }
 
   /** Returns a prefetch for {@link #apply}, or null if the command needs no store read. */
   public @Nullable ItemPrefetch createCommandPrefetch(RunHandle handle, Command command) {
-    return state.getRestore().isInProgress()
-        ? null
+    if (state.getRestore().isInProgress()) {
+      return null;
+    }
+    return handle.isArchived()
+        ? createHistoryPrefetch(handle)
         : CommandHandlers.getHandler(command).createPrefetch(handle, command, state.getContext());
+  }
+
+  private @Nullable ItemPrefetch createHistoryPrefetch(RunHandle handle) {
+    return ArchivedRun.hasHistory(Objects.requireNonNull(handle.getRun()), state.getContext())
+        ? handle.createPrefetch(copy -> copy.getItems().findArchivedHistory())
+        : null;
   }
 
   /** Returns a prefetch for {@link #getNextDelivery}, or null if that needs no store read. */
@@ -285,6 +299,15 @@ public final class PartitionEngine {
   /** Returns about how many items the next purge of the run touches, besides sealed entries. */
   public int estimatePurgedItemCount(RunHandle handle) {
     return Retention.estimateItemCount(Objects.requireNonNull(handle.getRun()));
+  }
+
+  /**
+   * Returns the index time from which an entry expires archived runs, or {@link Long#MAX_VALUE}.
+   * Only the last run's expiry can be less than {@code minIntervalMillis} after the last entry.
+   */
+  public long getNextExpiryTime(long minIntervalMillis) {
+    long logTime = state.getArchive().getNextExpiryTime(state.getContext(), minIntervalMillis);
+    return Millis.addSaturated(logTime, getTotalRewindMillis());
   }
 
   /** Returns the number of runs in memory that are in use or not yet stored. */
@@ -309,6 +332,7 @@ public final class PartitionEngine {
       batch.allowCompression();
     }
     cache.drainWrites(batch);
+    state.getArchive().drainWrites(batch);
     return state.createMetadata().build().toByteString();
   }
 

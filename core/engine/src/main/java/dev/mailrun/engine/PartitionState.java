@@ -1,6 +1,7 @@
 package dev.mailrun.engine;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.archive.ArchiveLedger;
 import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.cache.RunCache;
 import dev.mailrun.engine.cache.RunHandle;
@@ -14,7 +15,9 @@ import dev.mailrun.engine.lifecycle.Lifecycle;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.restore.ArchiveBackups;
 import dev.mailrun.engine.restore.Restore;
+import dev.mailrun.engine.retention.Archiver;
 import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.store.Table;
@@ -26,9 +29,11 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.RestoreStep;
+import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a partition besides its runs, and the steps that all changes of a run share. */
 final class PartitionState implements CommandTarget {
@@ -39,6 +44,7 @@ final class PartitionState implements CommandTarget {
   private final SlotRange slots;
   private final RunCache cache;
   private final Migration migration;
+  private final ArchiveLedger archive;
   private Restore restore;
   private BuildLedger builds;
   private LogContext context;
@@ -55,6 +61,7 @@ final class PartitionState implements CommandTarget {
     } else {
       stored = stored.toBuilder().setPolicy(INITIAL_POLICY).build();
     }
+    archive = new ArchiveLedger(slots, stored);
     builds = migration.openBuilds(stored);
     openParts(stored, migration.openClock(stored));
   }
@@ -68,7 +75,9 @@ final class PartitionState implements CommandTarget {
             migration.openDeliveries(stored),
             migration.openRules(stored),
             migration.openUpgrader(stored),
-            stored.getHoldReleasedAt());
+            stored.getHoldReleasedAt(),
+            archive.getHorizons());
+    cache.setRunHorizon(context.horizons().runTime());
     cache.setUpgrader(context.upgrader());
     startedRunCount = stored.getStartedRunCount();
     sweptEndSlot = stored.getSweptEndSlot();
@@ -83,6 +92,11 @@ final class PartitionState implements CommandTarget {
             : checkVersion(batch.getPolicy());
     if (policy.getStateMachineVersion() == context.policy().getStateMachineVersion()) {
       PartitionClock clock = context.clock().advance(batch, policy, restore.isInProgress());
+      // The retention of a restored cluster is set together with the hold that ends the restore.
+      if (!restore.isInProgress()) {
+        archive.advanceHorizons(clock, policy, context.deliveries());
+        cache.setRunHorizon(archive.getHorizons().runTime());
+      }
       context =
           new LogContext(
               clock,
@@ -90,7 +104,8 @@ final class PartitionState implements CommandTarget {
               context.deliveries(),
               context.rules(),
               context.upgrader(),
-              computeReleaseTime(policy, clock.getLogTime()));
+              computeReleaseTime(policy, clock.getLogTime()),
+              archive.getHorizons());
     } else {
       switchVersion(batch, policy);
     }
@@ -136,6 +151,7 @@ final class PartitionState implements CommandTarget {
     context.clock().writeTo(metadata);
     context.deliveries().writeTo(metadata);
     context.upgrader().writeTo(metadata);
+    archive.writeTo(metadata);
     restore.writeTo(metadata);
     builds.writeTo(metadata);
     return metadata;
@@ -162,6 +178,10 @@ final class PartitionState implements CommandTarget {
 
   Restore getRestore() {
     return restore;
+  }
+
+  ArchiveLedger getArchive() {
+    return archive;
   }
 
   BuildLedger getBuilds() {
@@ -203,7 +223,23 @@ final class PartitionState implements CommandTarget {
     Sealer.sealAfterChange(run, context);
     Retention.updateSchedule(run, context);
     context.upgrader().upgradeRecord(run.record);
-    handle.update(run);
+    if (run.isClosed() && run.hasOnlyRecordKey() && Archiver.isDue(run, context)) {
+      archiveRun(handle, run);
+    } else {
+      handle.update(run);
+    }
+  }
+
+  @Override
+  public void archiveRun(RunHandle handle, Run run) {
+    Run archived = Archiver.archiveRun(run, context);
+    if (archived == null) {
+      run.record.getArchiveBuilder().setOversized(true);
+      storeRun(handle, run);
+    } else {
+      archive.recordRun(archived);
+      handle.update(archived);
+    }
   }
 
   @Override
@@ -216,6 +252,9 @@ final class PartitionState implements CommandTarget {
   public CommandResult applyRestoreStep(RunHandle handle, RestoreStep step) {
     boolean wasInProgress = restore.isInProgress();
     CommandResult result = restore.applyStep(handle, step, startedRunCount > 0, context);
+    if (restore.isLoading() && step.hasRow()) {
+      recordRestoredRow(handle.getRun(), step.getRow());
+    }
     if (!wasInProgress && restore.isInProgress()) {
       builds.setBackupVersion(step.getStateMachineVersion(), context.clock().getIndexTime());
       // A backup of any version may precede the end of its cluster's sweep.
@@ -225,6 +264,15 @@ final class PartitionState implements CommandTarget {
       openParts(metadata.build(), context.clock());
     }
     return result;
+  }
+
+  private void recordRestoredRow(@Nullable Run run, RunRow row) {
+    if (row.getItemKind() == ArchiveBackups.HISTORY_KIND) {
+      // It may have expired just after the backup's snapshot, so that its run no longer names it.
+      archive.recordHistory(ArchiveLedger.computeRowTime(context.now(), context.clock()));
+    } else if (run != null && run.isArchived()) {
+      archive.recordRun(run);
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.engine.archive.ArchivedRun;
 import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.context.LogContext;
@@ -104,7 +105,7 @@ public final class QueryHandlers {
       return handler.answerForAbsentRun(query, context);
     }
     QueryResult.Builder result = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
-    handler.answerQuery(run, query, context, result);
+    handler.answerQuery(ArchivedRun.openIfArchived(run, context), query, context, result);
     return result.build();
   }
 }

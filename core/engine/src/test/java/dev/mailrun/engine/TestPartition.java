@@ -205,10 +205,14 @@ public final class TestPartition {
   }
 
   /**
-   * Does all due deliveries and purges, found through the stored indexes as a leader finds them.
+   * Does all due deliveries, purges and expiries, found through the stored indexes as a leader
+   * finds them.
    */
   public void runBackgroundWork() {
     for (int round = 0; round < 10_000; round++) {
+      if (engine.getNextExpiryTime(0) <= now + engine.getTotalRewindMillis()) {
+        beginBatch();
+      }
       List<String> senderIds = findDueRunIds(Table.OUTBOX);
       List<String> purgedIds = findDueRunIds(Table.RETENTION);
       if (senderIds.isEmpty() && purgedIds.isEmpty()) {
@@ -250,9 +254,12 @@ public final class TestPartition {
   }
 
   public List<String> listRunIds(ListRuns.Builder filter) {
+    return listRuns(filter).stream().map(RunDescription::getRunId).toList();
+  }
+
+  public List<RunDescription> listRuns(ListRuns.Builder filter) {
     return listPages(cursor -> Query.newBuilder().setListRuns(filter.setCursor(cursor)))
         .flatMap(page -> page.getRunsList().stream())
-        .map(RunDescription::getRunId)
         .toList();
   }
 

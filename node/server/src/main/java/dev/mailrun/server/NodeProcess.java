@@ -8,6 +8,7 @@ import dev.mailrun.server.http.HttpSettings;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.FileSystemDisk;
@@ -118,10 +119,15 @@ public final class NodeProcess implements AutoCloseable {
         DataDirectory.open(
             new FileSystemDisk(settings.dataDirectory()),
             witnessPath == null ? null : new FileSystemDisk(witnessPath));
-    RecordLogStore store =
-        storeDirectory.openStore(settings.store().withMaxOpenFiles(maxStoreFiles));
-    Gauge.builder("mailrun.record.log.usage", store::getLimitUsage)
+    ArchiveStore store = storeDirectory.openStore(settings.store().withMaxOpenFiles(maxStoreFiles));
+    Gauge.builder("mailrun.record.log.usage", ((RecordLogStore) store.getInner())::getLimitUsage)
         .description("The used fraction of the record log's index or file descriptors")
+        .register(registry);
+    Gauge.builder("mailrun.archive.files", store::getFileCount)
+        .description("The files of archived runs")
+        .register(registry);
+    Gauge.builder("mailrun.archive.bytes", store::getFileBytes)
+        .description("The size of the files of archived runs")
         .register(registry);
     return new NodeEnvironment.Storage(
         directory,

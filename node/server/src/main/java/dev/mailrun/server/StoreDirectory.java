@@ -2,6 +2,7 @@ package dev.mailrun.server;
 
 import dev.mailrun.migration.store.StoreMigration;
 import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class StoreDirectory {
     this.corruptionMarker = directory.resolve("CORRUPT");
   }
 
-  RecordLogStore openStore(StoreSettings settings) throws IOException {
+  ArchiveStore openStore(StoreSettings settings) throws IOException {
     if (!Files.exists(corruptionMarker)) {
       try {
         return openFiles(directory, settings);
@@ -42,9 +43,9 @@ public final class StoreDirectory {
   }
 
   /** Opens the store in {@code directory}, after creating it or converting an earlier release's. */
-  public static RecordLogStore openFiles(Path directory, StoreSettings settings) {
+  public static ArchiveStore openFiles(Path directory, StoreSettings settings) {
     StoreMigration.migrateStore(directory, settings);
-    return RecordLogStore.openOnRocksDb(directory, settings);
+    return ArchiveStore.open(RecordLogStore.openOnRocksDb(directory, settings), directory);
   }
 
   /** Makes the next start replace the store, if {@code failure} reports damaged data. */

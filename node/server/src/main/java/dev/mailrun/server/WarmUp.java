@@ -14,6 +14,8 @@ import dev.mailrun.server.environment.Authorizer;
 import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.rpc.LoopbackNetwork;
 import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.archive.ArchiveSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.MemoryDisk;
@@ -28,6 +30,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +71,9 @@ public final class WarmUp {
   private final ExecutorService executor =
       Executors.newFixedThreadPool(1, Thread.ofPlatform().name(THREAD_NAME).daemon().factory());
   private final Network network = new MemoryNetwork();
+  private final ArchiveStore store =
+      new ArchiveStore(
+          new MemoryStateStore(), new MemoryDisk(), ArchiveSettings.DEFAULT, new SecureRandom());
   private final WarmUpLoad load = new WarmUpLoad();
 
   /** Returns whether the calling thread belongs to a temporary node. */
@@ -124,6 +130,7 @@ public final class WarmUp {
     return completedRunCount.whenComplete(
         (_, _) -> {
           loop.close();
+          executor.execute(store::close);
           executor.shutdown();
         });
   }
@@ -200,7 +207,7 @@ public final class WarmUp {
         new NodeEnvironment.Storage(
             DataDirectory.open(new MemoryDisk()),
             StateDirectory.NONE,
-            new MemoryStateStore(),
+            store,
             executor,
             executor,
             executor,

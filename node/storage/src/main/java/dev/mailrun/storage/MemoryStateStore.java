@@ -126,9 +126,8 @@ public final class MemoryStateStore implements StateStore {
   private record Version(@Nullable MemoryTree tree) implements Snapshot {
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
-      byte[] storedKey = StoreKeys.encodeKey(table, key);
-      MemoryTree node = MemoryTree.findCeiling(tree, storedKey);
-      return node != null && Arrays.equals(node.key, storedKey) ? node.value.clone() : null;
+      byte[] value = MemoryTree.findValue(tree, StoreKeys.encodeKey(table, key));
+      return value == null ? null : value.clone();
     }
 
     @Override

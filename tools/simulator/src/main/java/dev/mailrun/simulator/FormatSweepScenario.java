@@ -378,7 +378,8 @@ final class FormatSweepScenario {
                     Slots.encodeKeyPrefix(0),
                     Slots.COUNT,
                     limits,
-                    RunUpgrader.NONE)
+                    RunUpgrader.NONE,
+                    _ -> false)
                 .runIds()
                 .isEmpty());
   }

@@ -21,6 +21,7 @@ enum Scenario {
   HOST_LOSS(HostLossScenario::run, ClusterShape::drawWithSharedHosts),
   REFILL(RefillScenario::run, RefillScenario::drawShape),
   RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
+  ARCHIVE(ArchiveScenario::run, ArchiveScenario::drawShape),
   DEAD_LETTERS(AccountingScenarios::runDeadLetters),
   CHILD_REUSE(AccountingScenarios::runChildReuse, RetentionScenario::drawShape),
   COPIED_NODES(CopyScenarios::startUnforkedCopies),

@@ -2,6 +2,7 @@ package dev.mailrun.engine.store;
 
 import dev.mailrun.protocol.SlotRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,30 @@ public interface KeyValueReader {
     /** Moves to the first key at or after {@code key}, and returns whether one exists. */
     boolean seek(byte[] key);
 
+    /**
+     * Like {@link #seek}, but finds only keys that have the first {@code prefixLength} bytes of
+     * {@code key}. A store may then skip other keys until the next seek.
+     */
+    default boolean seekInPrefix(byte[] key, int prefixLength) {
+      if (!seek(key)) {
+        return false;
+      }
+      byte[] found = getKey();
+      return found.length >= prefixLength
+          && Arrays.equals(found, 0, prefixLength, key, 0, prefixLength);
+    }
+
     /** Moves to the next key, and returns whether one exists. */
     boolean next();
 
     byte[] getKey();
 
     byte[] getValue();
+
+    /** Counts the reads so far if they vary widely, as when a seek reads a block of many files. */
+    default long getBlockReadCount() {
+      return 0;
+    }
 
     @Override
     void close();

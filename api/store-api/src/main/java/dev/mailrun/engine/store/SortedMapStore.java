@@ -2,6 +2,7 @@ package dev.mailrun.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -16,11 +17,25 @@ public final class SortedMapStore implements KeyValueReader {
   public void write(WriteBatch batch) {
     for (WriteBatch.Mutation mutation : batch.getMutations()) {
       byte[] value = mutation.value();
-      if (value == null) {
+      if (mutation.table() == Table.ARCHIVE_EXPIRY) {
+        expireRows(ArchiveExpiry.decode(mutation));
+      } else if (value == null
+          || (ArchiveRows.isArchiveTable(mutation.table()) && ArchiveRows.isTombstone(value))) {
         getEntries(mutation.table()).remove(mutation.key());
       } else {
         getEntries(mutation.table()).put(mutation.key(), value);
       }
+    }
+  }
+
+  private void expireRows(ArchiveExpiry expiry) {
+    byte[] firstKey = Slots.encodeKeyPrefix(expiry.slots().firstSlot());
+    byte[] endKey = Slots.encodeKeyPrefix(expiry.slots().endSlot());
+    for (Table table : ArchiveRows.TABLES) {
+      getEntries(table)
+          .subMap(firstKey, endKey)
+          .values()
+          .removeIf(value -> ArchiveRows.getTime(value) <= expiry.getHorizon(table));
     }
   }
 

@@ -24,6 +24,20 @@ public enum Table {
   /** Runs by status, workflow and start time. */
   LISTING(9),
   DEAD_LETTERS(10),
+  /** What remains of an archived run after its history. See {@link ArchiveRows}. */
+  ARCHIVED_RUNS(12),
+  /** The rest of an archived run, under the same key. */
+  ARCHIVED_HISTORIES(13),
+  /** The LISTING keys of the archived runs that completed. */
+  ARCHIVED_COMPLETIONS(14),
+  /**
+   * Those of the failed and cancelled ones, which a listing so finds without reading the others.
+   */
+  ARCHIVED_FAILURES(15),
+  /** The LABELS keys of archived runs. */
+  ARCHIVED_LABELS(27),
+  /** Has no rows. Each put is an {@link ArchiveExpiry}. */
+  ARCHIVE_EXPIRY(28),
   /** The applied position and configuration of each local replica. It is never in a snapshot. */
   REPLICAS(11),
   /** Keys by the time of their next delivery or expiry. */

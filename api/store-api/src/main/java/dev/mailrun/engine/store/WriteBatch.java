@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Mutations that a store applies atomically and in order. The batch keeps the arrays. */
@@ -88,15 +90,34 @@ public final class WriteBatch {
       return;
     }
 
+    replaceValues(Table.RUNS::equals, RecordCompression::compressRecord);
+  }
+
+  /** Replaces the value of each put of {@code tables} by the result of {@code convert}. */
+  public void replaceValues(Predicate<Table> tables, UnaryOperator<byte[]> convert) {
     for (int index = 0; index < mutations.size(); index++) {
       Mutation mutation = mutations.get(index);
-      byte[] record = mutation.value();
-      if (mutation.table() == Table.RUNS && record != null) {
-        byte[] value = RecordCompression.compressRecord(record);
-        mutations.set(index, new Mutation(Table.RUNS, mutation.key(), value));
-        sizeBytes += value.length - record.length;
+      byte[] previous = tables.test(mutation.table()) ? mutation.value() : null;
+      if (previous != null) {
+        byte[] value = convert.apply(previous);
+        mutations.set(index, new Mutation(mutation.table(), mutation.key(), value));
+        sizeBytes += value.length - previous.length;
       }
     }
+  }
+
+  /** Returns a batch like this one that lacks some mutations. */
+  public WriteBatch copyWithout(Predicate<Mutation> isExcluded) {
+    var copy = new WriteBatch();
+    copy.compressionAllowed = compressionAllowed;
+    copy.fromScan = fromScan;
+    copy.fromLeader = fromLeader;
+    for (Mutation mutation : mutations) {
+      if (!isExcluded.test(mutation)) {
+        copy.add(mutation);
+      }
+    }
+    return copy;
   }
 
   /** Orders the mutations by table and key. Those of one key keep their order. */

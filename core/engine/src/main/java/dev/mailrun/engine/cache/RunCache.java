@@ -10,8 +10,8 @@ import dev.mailrun.engine.item.ItemKey;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.WriteBuffer;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -60,6 +60,7 @@ public final class RunCache {
 
   private String lastWorkflow = "";
   private RunUpgrader upgrader = RunUpgrader.NONE;
+  private long runHorizon;
 
   public RunCache(
       KeyValueReader store, long capacityBytes, InlineLimits limits, IndexSchema indexes) {
@@ -110,6 +111,15 @@ public final class RunCache {
     decodedHandles.forEach(RunHandle::encodeRun);
   }
 
+  /** Makes the archived runs up to {@code time} absent. */
+  public void setRunHorizon(long time) {
+    runHorizon = time;
+  }
+
+  long getRunHorizon() {
+    return runHorizon;
+  }
+
   private void evictExcess() {
     while (idleBytes > capacityBytes && oldestIdle != null) {
       handles.remove(oldestIdle.getRunId());
@@ -118,7 +128,7 @@ public final class RunCache {
   }
 
   byte @Nullable [] readRecord(byte[] runKey) {
-    return store.get(Table.RUNS, runKey);
+    return ArchiveRows.readRun(store, runKey);
   }
 
   IndexEntries deriveIndexEntries(@Nullable Run run) {

@@ -9,6 +9,7 @@ import dev.mailrun.engine.item.ItemKey;
 import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -52,6 +53,9 @@ public final class RunHandle {
   /** The index entries of the last checkpoint; present exactly while the handle is dirty. */
   private @Nullable IndexEntries storedIndexEntries;
 
+  /** The time of the run's row in ARCHIVED_RUNS, or 0 if it is not archived. */
+  private long archiveTime;
+
   private int storedCheckpointCount;
   private boolean hasDeletedRun;
 
@@ -90,11 +94,34 @@ public final class RunHandle {
     return first;
   }
 
-  /** Supplies the stored record, or null if there is none. A loaded handle ignores it. */
+  /** Supplies the result of {@link ArchiveRows#readRun}. A loaded handle ignores it. */
   public void completeLoad(byte @Nullable [] value) {
     if (!loaded) {
       loaded = true;
-      encoded = value == null ? null : RecordCompression.decompressRecord(value);
+      if (value != null && ArchiveRows.hasBody(value)) {
+        archiveTime = ArchiveRows.getTime(value);
+        encoded = ArchiveRows.getBody(value);
+      } else {
+        encoded = value == null ? null : RecordCompression.decompressRecord(value);
+      }
+    }
+  }
+
+  /** Returns whether the run is loaded and archived. It does not decode it. */
+  public boolean isArchived() {
+    dropIfExpired();
+    return archiveTime != 0;
+  }
+
+  /** The store drops the rows by their time, so this changes nothing that must be written. */
+  private void dropIfExpired() {
+    if (archiveTime != 0 && archiveTime <= cache.getRunHorizon()) {
+      archiveTime = 0;
+      run = null;
+      encoded = null;
+      encodingStale = false;
+      indexEntries = null;
+      hasDeletedRun = true;
     }
   }
 
@@ -205,6 +232,7 @@ public final class RunHandle {
   }
 
   public IndexEntries getIndexEntries() {
+    dropIfExpired();
     if (indexEntries == null) {
       indexEntries = cache.deriveIndexEntries(getRun());
     }
@@ -215,6 +243,7 @@ public final class RunHandle {
     if (!loaded) {
       completeLoad(cache.readRecord(key));
     }
+    dropIfExpired();
     if (run == null && encoded != null) {
       run = cache.decodeRun(this, encoded);
       encodedHasExternalItems = run.hasExternalItems();
@@ -239,16 +268,23 @@ public final class RunHandle {
       hasDeletedRun = true;
     }
     indexEntries = cache.deriveIndexEntries(updatedRun);
+    archiveTime = indexEntries.getArchiveTime();
   }
 
   /** Adds the changes of a dirty handle to {@code batch}, which makes it clean. */
   void drainWrites(WriteBatch batch) {
-    getIndexEntries().writeChanges(requireNonNull(storedIndexEntries), key, batch);
+    IndexEntries stored = requireNonNull(storedIndexEntries);
+    getIndexEntries().writeChanges(stored, key, batch);
     encodeRun();
-    if (encoded == null) {
-      batch.delete(Table.RUNS, key);
-    } else {
+    if (encoded != null && archiveTime != 0) {
+      batch.put(Table.ARCHIVED_RUNS, key, ArchiveRows.encodeValue(archiveTime, encoded));
+    } else if (stored.getArchiveTime() != 0) {
+      batch.put(Table.ARCHIVED_RUNS, key, ArchiveRows.encodeTombstone(stored.getArchiveTime()));
+    }
+    if (encoded != null && archiveTime == 0) {
       batch.put(Table.RUNS, key, encoded);
+    } else if (encoded == null || stored.hasMutableRecord()) {
+      batch.delete(Table.RUNS, key);
     }
     storedIndexEntries = null;
     indexEntries = null;

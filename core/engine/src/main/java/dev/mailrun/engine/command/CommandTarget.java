@@ -25,6 +25,9 @@ public interface CommandTarget {
    */
   void storeRun(RunHandle handle, Run run);
 
+  /** Moves a run for which that is due to the archive. It may read the run's items. */
+  void archiveRun(RunHandle handle, Run run);
+
   /** Deletes a run that has no item outside its record. */
   void deleteRun(RunHandle handle, Run run);
 

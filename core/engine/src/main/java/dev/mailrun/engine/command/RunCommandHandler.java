@@ -1,12 +1,16 @@
 package dev.mailrun.engine.command;
 
+import dev.mailrun.engine.archive.ArchivedRun;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
 
-/** A handler that sees its run with adjusted times and no overdue wait, and need not store it. */
+/**
+ * A handler that sees its run with adjusted times and no overdue wait, and need not store it. An
+ * archived run looks like any other closed one, and leaves the archive if the handler changes it.
+ */
 public abstract class RunCommandHandler implements CommandHandler {
   @Override
   public final Outcome applyCommand(CommandTarget partition, RunHandle handle, Command command) {
@@ -18,6 +22,14 @@ public abstract class RunCommandHandler implements CommandHandler {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
     LogContext context = partition.getContext();
+    if (run.isArchived()) {
+      ArchivedRun archived = ArchivedRun.open(run, context);
+      Outcome outcome = applyToRun(archived.run, command, context);
+      if (context.deliveries().recordAnswer(archived.run, command) || outcome.changedRun()) {
+        partition.storeRun(handle, archived.makeMutable());
+      }
+      return outcome;
+    }
     boolean isPrepared = partition.prepareRun(run);
     Outcome outcome = applyToRun(run, command, context);
     boolean isAnswerRecorded = context.deliveries().recordAnswer(run, command);

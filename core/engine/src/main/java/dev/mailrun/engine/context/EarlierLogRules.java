@@ -195,6 +195,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether closed runs move to the archive. */
+  default boolean archivesRuns() {
+    return true;
+  }
+
   /** Returns whether a partition without runs counts as swept. */
   default boolean tracksSweep() {
     return true;

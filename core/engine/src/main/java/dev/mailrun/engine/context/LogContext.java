@@ -15,7 +15,8 @@ public record LogContext(
     DeliveryRules deliveries,
     EarlierLogRules rules,
     RunUpgrader upgrader,
-    long holdReleasedAt) {
+    long holdReleasedAt,
+    ArchiveHorizons horizons) {
   /** Returns the log time. */
   public long now() {
     return clock.getLogTime();

@@ -4,9 +4,11 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_UNSPECIFIED;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.time.PartitionClock;
@@ -32,6 +34,11 @@ public final class IndexEntries {
   private final RunStatus status;
   private final long startedAt;
 
+  /** The time of the rows of an archived run, and otherwise 0. */
+  private final long archiveTime;
+
+  private final boolean hasRecord;
+
   /** The index time of the entry in each due index of the schema, and then the groups. */
   private final long[] dueValues;
 
@@ -44,6 +51,8 @@ public final class IndexEntries {
     workflow = run == null ? "" : run.record.getWorkflow();
     status = run == null || !run.isVisible() ? RUN_STATUS_UNSPECIFIED : run.getStatus();
     startedAt = run == null ? 0 : run.record.getStartedAt();
+    archiveTime = run == null ? 0 : run.record.getArchiveOrBuilder().getRunTime();
+    hasRecord = run != null;
     dueValues = new long[schema.valueCount];
     for (int position = 0; position < schema.dueIndexes.length; position++) {
       RunIndex.ByDueTime index = schema.dueIndexes[position];
@@ -77,6 +86,16 @@ public final class IndexEntries {
   /** Returns the status, which is unspecified if the run does not exist. */
   public RunStatus getStatus() {
     return status;
+  }
+
+  /** Returns the time of the rows of an archived run, and otherwise 0. */
+  public long getArchiveTime() {
+    return archiveTime;
+  }
+
+  /** Returns whether the run has a row in RUNS. */
+  public boolean hasMutableRecord() {
+    return hasRecord && archiveTime == 0;
   }
 
   public long getDueTime(Table index) {
@@ -140,34 +159,59 @@ public final class IndexEntries {
             batch);
       }
     }
-    if (replaced || stored.status != status) {
-      replaceKey(
-          Table.LISTING,
-          stored.encodeListingKey(runKey),
-          encodeListingKey(runKey),
-          EMPTY_VALUE,
-          batch);
+    boolean moved = stored.archiveTime != archiveTime;
+    if (replaced || moved || stored.status != status) {
+      byte[] storedKey = stored.encodeListingKey(runKey);
+      if (storedKey != null) {
+        stored.deleteRow(Table.LISTING, storedKey, batch);
+      }
+      byte[] key = encodeListingKey(runKey);
+      if (key != null) {
+        putRow(Table.LISTING, key, EMPTY_VALUE, batch);
+      }
     }
     if (!rowsByTable.isEmpty() || !stored.rowsByTable.isEmpty()) {
       for (RunIndex.ByKey index : schema.keyIndexes) {
-        replaceRows(index.getTable(), stored.getRows(index.getTable()), batch);
+        replaceRows(index.getTable(), stored, moved, batch);
       }
     }
   }
 
-  private void replaceRows(Table table, Map<ByteString, ByteString> storedRows, WriteBatch batch) {
+  private void replaceRows(Table table, IndexEntries stored, boolean moved, WriteBatch batch) {
+    Map<ByteString, ByteString> storedRows = stored.getRows(table);
     Map<ByteString, ByteString> rows = getRows(table);
     for (ByteString key : storedRows.keySet()) {
-      if (!rows.containsKey(key)) {
-        batch.delete(table, key.toByteArray());
+      if (moved || !rows.containsKey(key)) {
+        stored.deleteRow(table, key.toByteArray(), batch);
       }
     }
     rows.forEach(
         (key, value) -> {
-          if (!value.equals(storedRows.get(key))) {
-            batch.put(table, key.toByteArray(), value.toByteArray());
+          if (moved || !value.equals(storedRows.get(key))) {
+            putRow(table, key.toByteArray(), value.toByteArray(), batch);
           }
         });
+  }
+
+  private void putRow(Table index, byte[] key, byte[] value, WriteBatch batch) {
+    if (archiveTime == 0) {
+      batch.put(index, key, value);
+    } else {
+      batch.put(getArchiveTable(index), key, ArchiveRows.encodeValue(archiveTime, value));
+    }
+  }
+
+  private void deleteRow(Table index, byte[] key, WriteBatch batch) {
+    if (archiveTime == 0) {
+      batch.delete(index, key);
+    } else {
+      batch.put(getArchiveTable(index), key, ArchiveRows.encodeTombstone(archiveTime));
+    }
+  }
+
+  private Table getArchiveTable(Table index) {
+    return requireNonNull(
+        ArchivedIndexes.findTable(index, status), "An archived run has a row of a mutable index");
   }
 
   private byte @Nullable [] encodeDueKey(int position, byte[] runKey) {

@@ -40,7 +40,10 @@ public sealed interface RunIndex {
     }
   }
 
-  /** An index with any keys, and any number of them for each run. */
+  /**
+   * An index with any keys, and any number of them for each run. If a closed run without pending
+   * work can have rows, it needs a table in {@link ArchivedIndexes}.
+   */
   non-sealed interface ByKey extends RunIndex {
     /** Returns the values by key. For most runs it should be empty, which costs nothing. */
     Map<ByteString, ByteString> deriveRows(Run run);

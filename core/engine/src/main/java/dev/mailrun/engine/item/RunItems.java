@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The keys of one run outside its record: slot, length-prefixed run ID, kind, suffix. The record is
  * deleted last, so a later run with the same ID finds none of them.
  */
-public final class RunItems {
+public sealed class RunItems permits ItemOverlay {
   public enum Kind {
     EVENT(1, Table.OVERFLOW),
     REFERENCE(2, Table.OVERFLOW),
@@ -33,7 +33,7 @@ public final class RunItems {
     KEY_SUBSCRIBERS(23, Table.OVERFLOW),
     BACKLOG_BATCH(16, Table.OVERFLOW);
 
-    private final byte formatId;
+    final byte formatId;
     private final Table table;
 
     Kind(int formatId, Table table) {
@@ -53,6 +53,10 @@ public final class RunItems {
     this.buffer = buffer;
   }
 
+  RunItems(RunItems original) {
+    this(original.runKey, original.buffer);
+  }
+
   /** Returns the total size of the values that {@link #get} has returned. */
   public long getLoadedBytes() {
     return loadedBytes;
@@ -60,7 +64,7 @@ public final class RunItems {
 
   /** Returns an item that the record refers to, and that therefore exists. */
   public ByteString get(Kind kind, long number) {
-    byte[] value = buffer.get(kind.table, encodeKey(kind, encodeNumber(number)));
+    ByteString value = readValue(kind, encodeNumber(number));
     if (value == null) {
       throw new IllegalStateException(
           "The store lacks item "
@@ -70,13 +74,12 @@ public final class RunItems {
               + " of key "
               + HexFormat.of().formatHex(runKey));
     }
-    loadedBytes += value.length;
-    return UnsafeByteOperations.unsafeWrap(value);
+    loadedBytes += value.size();
+    return value;
   }
 
   public @Nullable ByteString find(Kind kind, String name) {
-    byte[] value = buffer.get(kind.table, encodeKey(kind, name.getBytes(UTF_8)));
-    return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+    return readValue(kind, name.getBytes(UTF_8));
   }
 
   public void put(Kind kind, long number, byte[] value) {
@@ -88,15 +91,33 @@ public final class RunItems {
   }
 
   public void put(Kind kind, byte[] suffix, byte[] value) {
-    buffer.write(kind.table, encodeKey(kind, suffix), value);
+    writeValue(kind, suffix, value);
   }
 
   public void delete(Kind kind, long number) {
-    buffer.write(kind.table, encodeKey(kind, encodeNumber(number)), null);
+    writeValue(kind, encodeNumber(number), null);
   }
 
   public void delete(Kind kind, String name) {
-    buffer.write(kind.table, encodeKey(kind, name.getBytes(UTF_8)), null);
+    writeValue(kind, name.getBytes(UTF_8), null);
+  }
+
+  /** Returns the run's value in ARCHIVED_HISTORIES, which may be a tombstone or expired. */
+  public byte @Nullable [] findArchivedHistory() {
+    return buffer.get(Table.ARCHIVED_HISTORIES, runKey);
+  }
+
+  public void putArchivedHistory(byte[] value) {
+    buffer.write(Table.ARCHIVED_HISTORIES, runKey, value);
+  }
+
+  @Nullable ByteString readValue(Kind kind, byte[] suffix) {
+    byte[] value = buffer.get(kind.table, encodeKey(kind, suffix));
+    return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+  }
+
+  void writeValue(Kind kind, byte[] suffix, byte @Nullable [] value) {
+    buffer.write(kind.table, encodeKey(kind, suffix), value);
   }
 
   public static byte[] encodeNumber(long number) {

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The OVERFLOW and PAYLOADS writes of a partition that are not yet visible in the store. Reads see
- * them first, so that no result depends on the timing of checkpoints.
+ * The writes of a partition's items and archived histories that are not yet visible in the store.
+ * Reads see them first, so that no result depends on the timing of checkpoints.
  */
 public final class WriteBuffer {
   private static final long ENTRY_OVERHEAD_BYTES = 112;

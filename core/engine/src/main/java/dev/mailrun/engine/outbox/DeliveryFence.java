@@ -137,7 +137,12 @@ public class DeliveryFence implements DeliveryRules {
 
   @Override
   public void onRunDeleted(Run run) {
-    absentRunFence = Math.max(absentRunFence, run.record.getHighestAnsweredStamp());
+    onRunsExpired(run.record.getHighestAnsweredStamp());
+  }
+
+  @Override
+  public void onRunsExpired(long stamp) {
+    absentRunFence = Math.max(absentRunFence, stamp);
   }
 
   @Override

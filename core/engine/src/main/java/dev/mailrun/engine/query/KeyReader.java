@@ -3,7 +3,9 @@ package dev.mailrun.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +13,21 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys of an index against a budget, and omits each seek whose result it knows. */
 final class KeyReader {
   private final KeyValueReader.Cursor cursor;
+  private final boolean hasLabels;
   private final ScanBudget budget;
 
-  /** The index has no key above this one and below {@link #currentKey}. */
+  /**
+   * Within its label, if any, the index has no key above this one and below {@link #currentKey}.
+   */
   private byte @Nullable [] gapStart;
 
   private byte @Nullable [] currentKey;
 
-  KeyReader(KeyValueReader.Cursor cursor, ScanBudget budget) {
+  private long chargedReadCount;
+
+  /** With {@code hasLabels}, each seek stays within its label, for which a store has filters. */
+  KeyReader(KeyValueReader.Cursor cursor, boolean hasLabels, ScanBudget budget) {
+    this.hasLabels = hasLabels;
     this.cursor = cursor;
     this.budget = budget;
   }
@@ -32,7 +41,7 @@ final class KeyReader {
   byte @Nullable [] readNextInPrefix(byte[] prefix) {
     budget.chargeNext();
     gapStart = requireNonNull(currentKey);
-    currentKey = cursor.next() ? cursor.getKey() : null;
+    updateCurrentKey(cursor.next());
     return filterByPrefix(currentKey, prefix);
   }
 
@@ -43,14 +52,23 @@ final class KeyReader {
   }
 
   private byte @Nullable [] seekKey(byte[] key) {
+    int scopeLength = hasLabels ? ArchiveRows.getLookupLength(Table.ARCHIVED_LABELS, key) : 0;
     if (gapStart == null
+        || filterByPrefix(gapStart, Arrays.copyOf(key, scopeLength)) == null
         || Arrays.compareUnsigned(key, gapStart) <= 0
         || (currentKey != null && Arrays.compareUnsigned(key, currentKey) > 0)) {
       budget.chargeSeek();
       gapStart = key;
-      currentKey = cursor.seek(key) ? cursor.getKey() : null;
+      updateCurrentKey(cursor.seekInPrefix(key, scopeLength));
     }
     return currentKey;
+  }
+
+  private void updateCurrentKey(boolean found) {
+    currentKey = found ? cursor.getKey() : null;
+    long readCount = cursor.getBlockReadCount();
+    budget.chargeBlockReads(readCount - chargedReadCount);
+    chargedReadCount = readCount;
   }
 
   private static byte @Nullable [] filterByPrefix(byte @Nullable [] key, byte[] prefix) {

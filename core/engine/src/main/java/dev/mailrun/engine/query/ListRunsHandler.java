@@ -15,6 +15,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Slots;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Lists or counts runs by a filter. */
@@ -50,6 +51,11 @@ public final class ListRunsHandler extends ListingHandler {
   }
 
   @Override
+  protected List<RunStatus> listStatuses(Query query) {
+    return RunConditions.listStatuses(Queries.getRunFilter(query));
+  }
+
+  @Override
   protected int getEndSlot(Query query) {
     int endSlot = Queries.getRunFilter(query).getEndSlot();
     return endSlot == 0 ? Slots.COUNT : endSlot;
@@ -66,7 +72,7 @@ public final class ListRunsHandler extends ListingHandler {
       QueryResult.Builder page) {
     ListRuns filter = Queries.getRunFilter(query);
     var budget = new ScanBudget();
-    var runs = new RunPage(store, filter, context.clock(), budget, page);
+    var runs = new RunPage(store, filter, context, budget, page);
     if (selectIndex(query) == Table.TIMERS) {
       return new OverdueListing(filter, budget, runs).fillPage(keys, startKey);
     }

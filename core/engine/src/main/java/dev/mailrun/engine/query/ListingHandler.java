@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.index.ArchivedIndexes;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.item.WriteBuffer;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ListCursor;
@@ -19,8 +21,10 @@ import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +66,8 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
     int endSlot = Math.min(slots.endSlot(), getEndSlot(query));
     byte[] nextKey;
     try (KeyValueReader.Cursor keys =
-        store.openCursor(selectIndex(query), Slots.encodeKeyPrefix(endSlot))) {
+        ArchivedIndexes.openCursor(
+            store, selectIndex(query), listStatuses(query), Slots.encodeKeyPrefix(endSlot))) {
       nextKey = fillPage(store, keys, startKey, endSlot, query, context, page);
     }
     if (nextKey != null) {
@@ -76,6 +81,11 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
   }
 
   protected abstract Table selectIndex(Query query);
+
+  /** Returns the statuses whose archived runs {@code query} may list. */
+  protected List<RunStatus> listStatuses(Query query) {
+    return List.of();
+  }
 
   /** Returns the slot before which {@code query} ends, even if its partition does not. */
   protected int getEndSlot(Query query) {
@@ -92,10 +102,11 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
       LogContext context,
       QueryResult.Builder page);
 
-  /** Reads a run that an index entry refers to. */
+  /** Reads a run that an index entry refers to. If it is archived, the caller must open it. */
   public static Run readRun(KeyValueReader store, byte[] runKey) {
-    byte[] encoded =
-        requireNonNull(store.get(Table.RUNS, runKey), "An index entry has no run record");
+    byte[] value =
+        requireNonNull(ArchiveRows.readRun(store, runKey), "An index entry has no run record");
+    byte[] encoded = ArchiveRows.hasBody(value) ? ArchiveRows.getBody(value) : value;
     var items = new RunItems(runKey, new WriteBuffer(store));
     return Run.decode(RunKeys.decodeRunId(runKey), encoded, items, InlineLimits.DEFAULT);
   }

@@ -42,7 +42,7 @@ final class RunListing {
 
   RunListing(ListRuns filter, KeyValueReader.Cursor cursor, ScanBudget budget, RunPage page) {
     this.filter = filter;
-    this.keys = new KeyReader(cursor, budget);
+    this.keys = new KeyReader(cursor, filter.getLabelsCount() > 0, budget);
     this.budget = budget;
     this.page = page;
     statuses = RunConditions.listStatuses(filter);

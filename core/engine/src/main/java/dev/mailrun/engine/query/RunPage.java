@@ -1,9 +1,10 @@
 package dev.mailrun.engine.query;
 
+import dev.mailrun.engine.archive.ArchivedRun;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.QueryResult;
@@ -13,7 +14,7 @@ import dev.mailrun.protocol.RunDescription;
 final class RunPage {
   private final KeyValueReader store;
   private final ListRuns filter;
-  private final PartitionClock clock;
+  private final LogContext context;
   private final ScanBudget budget;
   private final QueryResult.Builder result;
   private final RunConditions conditions;
@@ -23,12 +24,12 @@ final class RunPage {
   RunPage(
       KeyValueReader store,
       ListRuns filter,
-      PartitionClock clock,
+      LogContext context,
       ScanBudget budget,
       QueryResult.Builder result) {
     this.store = store;
     this.filter = filter;
-    this.clock = clock;
+    this.context = context;
     this.budget = budget;
     this.result = result;
     conditions = new RunConditions(filter, budget);
@@ -52,9 +53,14 @@ final class RunPage {
 
   /** Takes a run whose labels are known to match. */
   void addIfMatching(String runId) {
-    Run run = ListingHandler.readRun(store, RunKeys.encodeRunKey(runId));
-    clock.adjustCopy(run.record);
-    RunDescription description = RunQueries.describeRun(run, false).build();
+    Run stored = ListingHandler.readRun(store, RunKeys.encodeRunKey(runId));
+    Run run = stored.isArchived() ? ArchivedRun.openWithoutHistory(stored) : stored;
+    context.clock().adjustCopy(run.record);
+    RunDescription.Builder builder = RunQueries.describeRun(run, false);
+    if (ArchivedRun.hasHistory(stored, context)) {
+      builder.setHistoryLength(stored.record.getArchive().getHistoryLength()).clearHistoryPurged();
+    }
+    RunDescription description = builder.build();
     budget.chargeRead(description.getSerializedSize());
     if (!conditions.matchesRun(run, description)) {
       return;

@@ -22,6 +22,13 @@ final class ScanBudget {
     remainingUnits -= SEEK_COST;
   }
 
+  /**
+   * Takes the blocks that a cursor has read from the archive, each of which may wait for a disk.
+   */
+  void chargeBlockReads(long readCount) {
+    remainingUnits -= READ_COST * readCount;
+  }
+
   void chargeRead(int sizeBytes) {
     remainingUnits -= READ_COST + sizeBytes / BYTES_PER_UNIT;
   }

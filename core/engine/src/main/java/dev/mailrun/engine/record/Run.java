@@ -32,7 +32,7 @@ public final class Run {
   public final Mailbox mailbox;
   public final History history;
 
-  private Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
+  public Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.runId = runId;
     this.record = record;
     this.limits = limits;
@@ -83,7 +83,7 @@ public final class Run {
 
   /** Returns whether an event, name queue, history entry or payload may be outside the record. */
   public boolean hasExternalItems() {
-    return hasSealedItems() || hasUnsealedItems();
+    return hasSealedItems() || hasUnsealedItems() || isArchived();
   }
 
   /**
@@ -113,6 +113,15 @@ public final class Run {
     return record.getSealedOrBuilder().getEndGroup() > 0
         || record.getSealedOrBuilder().getPagedEventCount() > 0
         || ReplyList.hasStoredPages(record);
+  }
+
+  /** Returns whether this is the record in ARCHIVED_RUNS, which holds its items itself. */
+  public boolean isArchived() {
+    return record.getArchiveOrBuilder().getRunTime() != 0;
+  }
+
+  public RunItems getItems() {
+    return items;
   }
 
   public boolean isClosed() {

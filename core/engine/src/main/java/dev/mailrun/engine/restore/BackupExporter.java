@@ -32,6 +32,7 @@ public final class BackupExporter {
       if (row.getItemKind() == 0) {
         RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
         RestoredVersions.exportRecord(record, sourceBuilds, context.policy());
+        ArchiveBackups.exportRecord(record, context);
         builds.exportRecord(record);
         context.upgrader().exportRecord(record, context.clock());
         context.clock().exportRecord(record);

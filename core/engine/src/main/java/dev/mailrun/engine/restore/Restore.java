@@ -7,6 +7,7 @@ import static dev.mailrun.engine.format.RestorePhase.RESTORE_PHASE_NONE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
+import dev.mailrun.engine.archive.ArchivedRun;
 import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.cache.RunCache;
@@ -72,7 +73,7 @@ public class Restore {
       case RESTORE_ACTION_UNSPECIFIED, UNRECOGNIZED -> false;
       case RESTORE_ACTION_LOAD_ROW ->
           row.getRunId().equals(runId)
-              && (row.getItemKind() == 0
+              && ((row.getItemKind() == 0 || row.getItemKind() == ArchiveBackups.HISTORY_KIND)
                   ? RecordCodec.isSupportedRecord(row.getValue())
                   : RunItems.findKind(row.getItemKind()) != null);
       default -> true;
@@ -186,20 +187,38 @@ public class Restore {
   }
 
   private void loadRow(RunHandle handle, RunRow row, LogContext context) {
-    RunItems.Kind kind = RunItems.findKind(row.getItemKind());
     byte[] value = row.getValue().toByteArray();
-    if (kind == null) {
+    if (row.getItemKind() == 0) {
       Run run = cache.decodeRun(handle, value);
-      context.clock().importRecord(run.record);
-      markRestored(run.record);
+      importRecord(run.record, context);
+      if (run.isArchived()
+          && run.record.getHighestAnsweredStamp() > run.record.getArchive().getRunTime()) {
+        // Its expiry would not raise the fence that far.
+        context.deliveries().onRunDeleted(run);
+      }
       handle.update(run);
+      return;
+    }
+    RunItems.Kind kind = RunItems.findKind(row.getItemKind());
+    if (kind == null) {
+      RunRecord.Builder record = RecordCodec.decodeRecord(value);
+      importRecord(record, context);
+      cache.openItems(handle).putArchivedHistory(ArchivedRun.encodeHistory(record.build()));
     } else {
       cache.openItems(handle).put(kind, row.getItemKey().toByteArray(), value);
-      Run run = handle.getRun();
-      if (run != null) {
-        // A prefetch detects a newly stored item only by the checkpoint of its run.
-        handle.update(run);
-      }
+    }
+    Run run = handle.getRun();
+    if (run != null) {
+      // A prefetch detects a newly stored item only by the checkpoint of its run.
+      handle.update(run);
+    }
+  }
+
+  private void importRecord(RunRecord.Builder record, LogContext context) {
+    context.clock().importRecord(record);
+    markRestored(record);
+    if (record.hasArchive()) {
+      ArchiveBackups.importRecord(record, context);
     }
   }
 }

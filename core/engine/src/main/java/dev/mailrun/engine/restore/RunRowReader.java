@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.RowScan;
@@ -14,8 +15,10 @@ import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the runs of some slots into backup chunks. Calls block and must not overlap. */
 public final class RunRowReader {
@@ -29,7 +32,11 @@ public final class RunRowReader {
   private final ArrayDeque<RowScan> scans = new ArrayDeque<>();
 
   public RunRowReader(KeyValueReader snapshot, List<SlotRange> slotRanges) {
-    slotRanges.forEach(slots -> scans.add(snapshot.scanRows(TABLES, slots)));
+    for (SlotRange slots : slotRanges) {
+      scans.add(snapshot.scanRows(TABLES, slots));
+      scans.add(new CursorScan(snapshot, Table.ARCHIVED_RUNS, slots));
+      scans.add(new CursorScan(snapshot, Table.ARCHIVED_HISTORIES, slots));
+    }
   }
 
   /** Returns the next rows. The chunk is empty once all rows have been read. */
@@ -53,6 +60,9 @@ public final class RunRowReader {
 
   private static RunRow createRow(Mutation stored) {
     byte[] value = requireNonNull(stored.value());
+    if (ArchiveRows.isArchiveTable(stored.table())) {
+      return ArchiveBackups.createRow(stored.table(), stored.key(), value);
+    }
     RunRow.Builder row;
     if (stored.table() == Table.RUNS) {
       row = RunRow.newBuilder().setRunId(RunKeys.decodeRunId(stored.key()));
@@ -61,5 +71,32 @@ public final class RunRowReader {
       row = RunItems.decodeKey(stored.key());
     }
     return row.setValue(UnsafeByteOperations.unsafeWrap(value)).build();
+  }
+
+  /** Unlike a store's own scan, it yields the archive's values without their compression. */
+  private static final class CursorScan implements RowScan {
+    private final KeyValueReader snapshot;
+    private final Table table;
+    private final SlotRange slots;
+    private KeyValueReader.@Nullable Cursor cursor;
+
+    CursorScan(KeyValueReader snapshot, Table table, SlotRange slots) {
+      this.snapshot = snapshot;
+      this.table = table;
+      this.slots = slots;
+    }
+
+    @Override
+    public @Nullable Mutation readRow() {
+      boolean isFirst = cursor == null;
+      if (cursor == null) {
+        cursor = snapshot.openCursor(table, Slots.encodeKeyPrefix(slots.endSlot()));
+      }
+      if (isFirst ? cursor.seek(Slots.encodeKeyPrefix(slots.firstSlot())) : cursor.next()) {
+        return new Mutation(table, cursor.getKey(), cursor.getValue());
+      }
+      cursor.close();
+      return null;
+    }
   }
 }

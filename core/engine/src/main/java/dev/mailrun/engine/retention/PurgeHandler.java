@@ -38,12 +38,17 @@ public final class PurgeHandler implements CommandHandler {
   @Override
   public @Nullable ItemPrefetch createPrefetch(
       RunHandle handle, Command command, LogContext context) {
-    return command.getPurge().getConvertsOnly()
-        ? null
-        : handle.createSpilledPrefetch(
-            copy ->
-                Retention.purgeRun(
-                    copy, Math.max(context.now(), Retention.getPurgeTime(copy)), context));
+    Run run = handle.getRun();
+    if (run == null || command.getPurge().getConvertsOnly()) {
+      return null;
+    }
+    if (run.hasExternalItems() && Archiver.isDue(run, context)) {
+      return new ItemPrefetch(handle, run.encode(), copy -> Archiver.readItems(copy, context));
+    }
+    return handle.createSpilledPrefetch(
+        copy ->
+            Retention.purgeRun(
+                copy, Math.max(context.now(), Retention.getPurgeTime(copy)), context));
   }
 
   @Override
@@ -57,7 +62,12 @@ public final class PurgeHandler implements CommandHandler {
     if (run == null) {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
-    if (!purge.getConvertsOnly() && Retention.purgeRun(run, context.now(), context)) {
+    if (run.isArchived()) {
+      return Outcome.unchanged(RunResults.OK);
+    }
+    if (!purge.getConvertsOnly() && Archiver.isDue(run, context)) {
+      partition.archiveRun(handle, run);
+    } else if (!purge.getConvertsOnly() && Retention.purgeRun(run, context.now(), context)) {
       partition.deleteRun(handle, run);
     } else {
       partition.storeRun(handle, run);

@@ -19,11 +19,12 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PurgeRun;
+import java.util.function.BooleanSupplier;
 
 /**
  * The paced background work of a run, done a bounded amount per {@link PurgeRun}: sealing, deleting
- * earlier generations, then the history and payloads after the history retention, and at last the
- * run.
+ * earlier generations, and archiving. A run that cannot be archived loses its history and payloads
+ * after the history retention, and at last the rest.
  */
 public final class Retention {
   private static final int MAX_ITEMS_PER_STAGE = 256;
@@ -41,7 +42,9 @@ public final class Retention {
     long purgeAt =
         hasUnfinishedWork(run)
             ? Math.min(getPurgeTime(run), context.now())
-            : Math.min(computeExpiryTime(run, context), Replies.getRemovalTime(run));
+            : Math.min(
+                Math.min(computeExpiryTime(run, context), Replies.getRemovalTime(run)),
+                Archiver.computeArchiveTime(run, context));
     if (purgeAt == Long.MAX_VALUE) {
       record.clearPurgeAt();
     } else {
@@ -89,22 +92,47 @@ public final class Retention {
    * remains to be deleted.
    */
   static boolean purgeRun(Run run, long now, LogContext context) {
-    RunRecord.Builder record = run.record;
     if (context.rules().deletesSmallRunsAtOnce()
         && run.hasOnlyRecordKey()
         && now >= computeExpiryTime(run, true, context)) {
       return true;
     }
+    return purgeItems(run, now, context, () -> now >= computeExpiryTime(run, context));
+  }
+
+  /** Does all purges that end the history retention of a run that only awaits its expiry. */
+  static void purgeWholeHistory(Run run, LogContext context) {
+    while (!run.record.getHistoryPurged() || hasUnfinishedWork(run)) {
+      purgeItems(run, context.now(), context, () -> !run.record.getHistoryPurged());
+    }
+  }
+
+  /** Does all purges that follow those of {@link #purgeWholeHistory}. */
+  static void deleteAllItems(Run run, LogContext context) {
+    while (!purgeItems(run, context.now(), context, () -> true)) {}
+  }
+
+  /** Returns whether a closed run has no work left but a purge that is not yet due. */
+  static boolean isOnlyAwaitingExpiry(Run run, LogContext context) {
+    return computeExpiryTime(run, true, context) != Long.MAX_VALUE
+        && context.now() < computeExpiryTime(run, context)
+        && !hasUnfinishedWork(run);
+  }
+
+  /** {@code isExpired} concerns the history or, once that is purged, the run. */
+  private static boolean purgeItems(
+      Run run, long now, LogContext context, BooleanSupplier isExpired) {
+    RunRecord.Builder record = run.record;
     context.upgrader().continueReadSearch(run, context);
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
     ChildStops.refillBatch(run);
     LastReads.purgeObsoleteDrainedEvents(run, MAX_ITEMS_PER_STAGE);
-    if (!record.getHistoryPurged() && now >= computeExpiryTime(run, context)) {
+    if (!record.getHistoryPurged() && isExpired.getAsBoolean()) {
       run.history.discardAll();
       StartConflicts.retainInputDigest(run, context);
       run.payloads.release(record.getInput());
-      record.clearInput().setHistoryPurged(true);
+      record.clearInput().clearArchive().setHistoryPurged(true);
     }
     if (run.history.hasDiscarded()) {
       run.history.deleteDiscarded(MAX_ITEMS_PER_STAGE);
@@ -117,7 +145,7 @@ public final class Retention {
         || Replies.hasUnpurgedReplies(run)) {
       return false;
     }
-    if (!record.getDeleting() && now < computeExpiryTime(run, context)) {
+    if (!record.getDeleting() && !isExpired.getAsBoolean()) {
       purgePayloads(run);
       return false;
     }

@@ -3,8 +3,10 @@ package dev.mailrun.engine.retention;
 import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.InlineLimits;
-import dev.mailrun.engine.item.RecordCodec;
+import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.item.WriteBuffer;
+import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
@@ -13,9 +15,11 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * One bounded scan of RUNS for the records that a purge would convert to the current format.
+ * One bounded scan of RUNS for the records that a purge would convert to the current format, or
+ * schedule for the archive.
  *
  * @param nextKey the least key that the scan has not covered
  */
@@ -23,13 +27,18 @@ import java.util.List;
 public record SweepPage(List<String> runIds, byte[] nextKey, int scannedBytes) {
   private static final int MAX_RECORD_COUNT = 256;
 
-  /** Scans from {@code firstKey} toward {@code endSlot}. It blocks, and may run on any thread. */
+  /**
+   * Scans from {@code firstKey} toward {@code endSlot}. It blocks, and may run on any thread.
+   *
+   * @param needsSchedule selects further runs, without reading their items
+   */
   public static SweepPage readPage(
       KeyValueReader store,
       byte[] firstKey,
       int endSlot,
       InlineLimits limits,
-      RunUpgrader upgrader) {
+      RunUpgrader upgrader,
+      Predicate<Run> needsSchedule) {
     byte[] endKey = Slots.encodeKeyPrefix(endSlot);
     List<String> runIds = new ArrayList<>();
     int scannedBytes = 0;
@@ -40,11 +49,15 @@ public record SweepPage(List<String> runIds, byte[] nextKey, int scannedBytes) {
           count++) {
         byte[] record = cursor.getValue();
         scannedBytes += record.length;
-        RunRecord.Builder decoded = RecordCodec.decodeRecord(record);
+        byte[] runKey = cursor.getKey();
+        var items = new RunItems(runKey, new WriteBuffer(store));
+        Run run = Run.decode(RunKeys.decodeRunId(runKey), record, items, limits);
+        RunRecord.Builder decoded = run.record;
         if (Sealer.isConversionDue(decoded, limits)
             || TimerEntry.lacksGroup(decoded)
-            || upgrader.upgradeRecord(decoded)) {
-          runIds.add(RunKeys.decodeRunId(cursor.getKey()));
+            || upgrader.upgradeRecord(decoded)
+            || needsSchedule.test(run)) {
+          runIds.add(run.runId);
         }
         found = cursor.next();
       }

@@ -47,7 +47,11 @@ class DeliveryFenceTest extends DeliveryTestBase {
 
   @Test
   void childStartIsAnsweredWhileAClosedRunOutlivesAShortenedRetention() {
-    partition.startRun("child").complete();
+    // The acknowledgement keeps the run out of the archive, where it would expire at once.
+    TestRun child = partition.startRun("child");
+    child.send("a", "r1");
+    child.complete();
+    child.acknowledge(1);
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunRetentionMs(4_000));
     partition.now += 5_000;
     run.startChild("child");

@@ -11,6 +11,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.Commands;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
@@ -219,6 +220,8 @@ public class SealingTest {
     TestRun run = startLoopWithPurges(eventCount);
     run.send(createScan(eventCount));
     run.complete();
+    // A delivery after the run's end keeps it out of the archive.
+    run.start(Commands.createStart("late").setDeliveryStamp(partition.now + 1));
     evictAll();
 
     partition.now += PartitionEngine.DEFAULT_POLICY.getHistoryRetentionMs();

@@ -188,6 +188,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean archivesRuns() {
+    return version >= 4;
+  }
+
+  @Override
   public boolean tracksSweep() {
     return version >= 3;
   }

@@ -120,14 +120,12 @@ public final class EarlierVersions implements Migration {
   }
 
   private static void switchToVersion4(PartitionMetadata.Builder metadata) {
-    if (RunOrigin.readFrom(metadata).hasEarlierRuns()) {
-      // The sweep of version 3 stored no conversions of the upgrader.
-      metadata.clearSweptEndSlot();
-      if (metadata.getVersion2StartTime() == 0) {
-        // Before a rewind, version 1 may have closed runs at higher log times.
-        metadata.setVersion1EndTime(
-            metadata.getVersion1EndTime() + metadata.getRewinds().getTotalMs());
-      }
+    // The sweep of version 3 archived no run, and stored no conversions of the upgrader.
+    metadata.clearSweptEndSlot();
+    if (RunOrigin.readFrom(metadata).hasEarlierRuns() && metadata.getVersion2StartTime() == 0) {
+      // Before a rewind, version 1 may have closed runs at higher log times.
+      metadata.setVersion1EndTime(
+          metadata.getVersion1EndTime() + metadata.getRewinds().getTotalMs());
     }
   }
 

@@ -111,7 +111,12 @@ class EarlierFormatsTest {
   private List<String> findUnconvertedRunIds() {
     partition.writeCheckpoint();
     return SweepPage.readPage(
-            partition.store, new byte[0], Slots.COUNT, InlineLimits.DEFAULT, RunUpgrader.NONE)
+            partition.store,
+            new byte[0],
+            Slots.COUNT,
+            InlineLimits.DEFAULT,
+            RunUpgrader.NONE,
+            _ -> false)
         .runIds();
   }
 

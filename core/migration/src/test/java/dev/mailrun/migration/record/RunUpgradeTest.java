@@ -91,13 +91,12 @@ class RunUpgradeTest {
   }
 
   @Test
-  void partitionThatBeganAtVersion3NeedsNoSweep() {
+  void partitionThatBeganAtVersion3NeedsNoConversion() {
     partition = EarlierPartitions.createPartition(mode, 3);
     partition.startRun("open");
 
     switchToVersion(4);
 
-    assertThat(partition.engine.countUnsweptSlots()).isZero();
     assertThat(findUnconvertedRunIds()).isEmpty();
   }
 
@@ -130,7 +129,7 @@ class RunUpgradeTest {
     partition.writeCheckpoint();
     RunUpgrader upgrader = partition.engine.getContext().upgrader();
     return SweepPage.readPage(
-            partition.store, new byte[0], Slots.COUNT, InlineLimits.DEFAULT, upgrader)
+            partition.store, new byte[0], Slots.COUNT, InlineLimits.DEFAULT, upgrader, _ -> false)
         .runIds();
   }
 

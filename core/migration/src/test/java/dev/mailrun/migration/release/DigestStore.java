@@ -4,6 +4,7 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -19,6 +20,8 @@ final class DigestStore implements KeyValueReader {
           .findAny()
           .orElse(null);
 
+  private static final byte TOMBSTONE = 1;
+
   private final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
   private long digest;
 
@@ -32,11 +35,31 @@ final class DigestStore implements KeyValueReader {
 
   void write(WriteBatch batch) {
     for (WriteBatch.Mutation mutation : batch.getMutations()) {
+      if (mutation.table().name().equals("ARCHIVE_EXPIRY")) {
+        expireArchivedRows(ByteBuffer.wrap(mutation.value()));
+        continue;
+      }
       byte[] value = computeValue(mutation);
+      value = isArchiveTable(mutation.table()) && value[0] == TOMBSTONE ? null : value;
       Map<byte[], byte[]> rows = getRows(mutation.table());
       byte[] previous =
           value == null ? rows.remove(mutation.key()) : rows.put(mutation.key(), value);
       digest += hashRow(mutation, value) - hashRow(mutation, previous);
+    }
+  }
+
+  /** This class also compiles against earlier releases, so it cannot use the archive's classes. */
+  private static boolean isArchiveTable(Table table) {
+    return table.name().startsWith("ARCHIVED_");
+  }
+
+  /** No digest follows an expiry, which requires version 4. */
+  private void expireArchivedRows(ByteBuffer expiry) {
+    for (Table table : Table.values()) {
+      long horizon = expiry.getLong(table.name().equals("ARCHIVED_HISTORIES") ? 10 : 2);
+      if (isArchiveTable(table)) {
+        getRows(table).values().removeIf(value -> ByteBuffer.wrap(value).getLong(1) <= horizon);
+      }
     }
   }
 

@@ -1,7 +1,8 @@
 package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.context.RunUpgrader;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.retention.Archiver;
 import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -13,7 +14,8 @@ import java.util.ArrayDeque;
 
 /**
  * Converts the idle long runs that state machine version 1 left in a partition, so that their next
- * task does not read one key for each history entry, and stores the groups of its timers.
+ * task does not read one key for each history entry, and stores the groups of its timers. From
+ * version 4 it also schedules the closed runs of earlier versions for the archive.
  *
  * <p>It scans the records page by page, and converts each one that is due. {@link RetentionService}
  * paces the sealing that follows. The sweep records its progress in the log, from which the next
@@ -83,13 +85,18 @@ final class FormatSweep implements Leadership.Service {
   private void scanPage() {
     PartitionContext context = leadership.getContext();
     byte[] firstKey = nextKey;
-    RunUpgrader upgrader = leadership.getEngine().getContext().upgrader();
+    LogContext logContext = leadership.getEngine().getContext();
     nextPageTime = leadership.getTime() + PAGE_INTERVAL_MILLIS;
     inFlightCount++;
     context.scanStore(
         store ->
             SweepPage.readPage(
-                store, firstKey, slots.endSlot(), context.limits().inline(), upgrader),
+                store,
+                firstKey,
+                slots.endSlot(),
+                context.limits().inline(),
+                logContext.upgrader(),
+                run -> Archiver.isUnscheduled(run, logContext)),
         page -> {
           nextKey = page.nextKey();
           scannedEndSlot = page.getEndSlot();

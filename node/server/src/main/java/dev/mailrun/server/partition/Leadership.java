@@ -32,6 +32,7 @@ public final class Leadership {
   private final long term;
   private final Proposer proposer;
   private final PartitionReader reader;
+  private final ArchiveExpiryService archiveExpiry = new ArchiveExpiryService(this);
   private final List<Service> services = new ArrayList<>();
   private boolean active = true;
   private long startedCheckpoint;
@@ -88,6 +89,10 @@ public final class Leadership {
 
   public PartitionEngine getEngine() {
     return engine;
+  }
+
+  ArchiveExpiryService getArchiveExpiry() {
+    return archiveExpiry;
   }
 
   PartitionReader getReader() {

@@ -72,6 +72,7 @@ public final class Partitions implements StateMachine.Factory {
           leadership.addService(new OutboxService(leadership, router, destinations));
           leadership.addService(new KeyService(leadership, router));
           leadership.addService(new RetentionService(leadership));
+          leadership.addService(leadership.getArchiveExpiry());
           leadership.addService(new FormatSweep(leadership));
           new ForkVerifier(leadership, router).verifyRemainingDependencies();
         });

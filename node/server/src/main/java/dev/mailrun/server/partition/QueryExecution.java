@@ -87,6 +87,14 @@ public final class QueryExecution {
       callback.accept(Results.toQueryResult(refusal));
     } else if (!QueryHandlers.isSupported(query, getStateMachineVersion())) {
       callback.accept(UPGRADE_IN_PROGRESS);
+    } else {
+      leadership.getArchiveExpiry().runAfterExpiry(this::beginRead);
+    }
+  }
+
+  private void beginRead() {
+    if (!leadership.isActive()) {
+      callback.accept(NOT_LEADER);
     } else if (Queries.isListing(query)) {
       leadership.getReader().afterCheckpoint(() -> continueWith(this::readListing));
     } else {

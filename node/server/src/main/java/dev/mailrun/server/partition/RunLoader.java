@@ -102,8 +102,19 @@ final class RunLoader {
     List<byte @Nullable []> records = new ArrayList<>(keys.size());
     for (byte[] key : keys) {
       byte[] record = context.store().getIfCached(Table.RUNS, key);
+      record = record == null ? context.store().getIfCached(Table.ARCHIVED_RUNS, key) : record;
       records.add(
           record == null || !isRead(record) ? record : RecordCompression.decompressRecord(record));
+    }
+    return records;
+  }
+
+  private List<byte @Nullable []> readUncachedRecords(List<byte[]> keys) {
+    List<byte @Nullable []> records = new ArrayList<>(context.store().getAll(Table.RUNS, keys));
+    for (int index = 0; index < keys.size(); index++) {
+      if (records.get(index) == null) {
+        records.set(index, context.store().get(Table.ARCHIVED_RUNS, keys.get(index)));
+      }
     }
     return records;
   }
@@ -175,7 +186,7 @@ final class RunLoader {
         readRecords(
             context.prefetchExecutor(),
             uncached.subList(start, Math.min(start + partSize, uncached.size())),
-            keys -> context.store().getAll(Table.RUNS, keys));
+            RunLoader.this::readUncachedRecords);
       }
     }
 

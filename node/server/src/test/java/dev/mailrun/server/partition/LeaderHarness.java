@@ -31,12 +31,16 @@ import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.archive.ArchiveSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
+import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -70,7 +74,12 @@ public final class LeaderHarness implements Replica {
   public final ManualEventLoop loop = new ManualEventLoop();
   public final Dispatcher dispatcher;
   public final List<Command> appliedCommands = new ArrayList<>();
-  final MemoryStateStore store = new MemoryStateStore();
+  final ArchiveStore store =
+      new ArchiveStore(
+          new MemoryStateStore(),
+          new MemoryDisk(),
+          ArchiveSettings.DEFAULT,
+          new SplittableRandom(1));
   public final TurnScheduler turns = new TurnScheduler(loop);
   final ReadBudget readBudget = new ReadBudget(loop, turns, READ_BUDGET_BYTES);
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();

@@ -3,8 +3,11 @@ package dev.mailrun.server.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.ResultCode;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +20,8 @@ class RetentionServiceTest {
   void steadyPurgesAreScannedInLargeBatches() {
     harness.policy =
         harness.policy.toBuilder().setRunRetentionMs(20_000).setHistoryRetentionMs(20_000).build();
+    // It has no archive, so each run has a purge.
+    harness.setStateMachineVersion(3);
     int runCount = 30_000;
     for (int index = 0; index < runCount; index++) {
       harness.submit(TestCommands.createStart("run-" + index));
@@ -38,6 +43,34 @@ class RetentionServiceTest {
     assertThat(harness.appliedCommands.stream().filter(Command::hasPurge).count())
         .isEqualTo(runCount);
     assertThat(scanCount.get()).isLessThan(runCount / 500);
+  }
+
+  @Test
+  void idleLeaderExpiresArchivedRunsWithFewEntriesAndBeforeAQuery() {
+    harness.policy =
+        harness.policy.toBuilder()
+            .setRunRetentionMs(100_000)
+            .setHistoryRetentionMs(100_000)
+            .build();
+    for (int index = 0; index < 20; index++) {
+      harness.submit(TestCommands.createStart("run-" + index));
+      worker
+          .takeTasksAfter(1_000)
+          .forEach(task -> worker.commit(TestCommands.createCompletion(task)));
+    }
+    harness.advanceMillis(90_500);
+    assertThat(harness.appliedCommands).filteredOn(Command::hasPurge).hasSizeBetween(1, 2);
+
+    var expired = harness.describe("run-9", 0);
+    var retained = harness.describe("run-10", 0);
+    harness.advanceMillis(100);
+    assertThat(expired.get().getCode()).isEqualTo(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
+    assertThat(retained.get().getCode()).isEqualTo(ResultCode.RESULT_CODE_OK);
+
+    harness.advanceMillis(10_000);
+    assertThat(harness.store.get(Table.ARCHIVED_RUNS, RunKeys.encodeRunKey("run-19"))).isNull();
+    harness.advanceMillis(200_000);
+    assertThat(harness.appliedCommands).filteredOn(Command::hasPurge).hasSizeLessThanOrEqualTo(5);
   }
 
   /** Each run needs one purge of the sweep, and four that seal up to 256 spilled entries each. */

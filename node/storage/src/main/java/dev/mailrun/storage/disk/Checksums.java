@@ -30,7 +30,7 @@ public final class Checksums {
   }
 
   /** Inverts the CRC so that four zero bytes are not a valid empty frame. */
-  private static int computeChecksum(ByteBuffer body) {
+  public static int computeChecksum(ByteBuffer body) {
     CRC32C crc = new CRC32C();
     crc.update(body.duplicate());
     return ~(int) crc.getValue();

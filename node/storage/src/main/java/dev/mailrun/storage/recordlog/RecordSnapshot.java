@@ -1,5 +1,6 @@
 package dev.mailrun.storage.recordlog;
 
+import dev.mailrun.engine.store.MergedCursor;
 import dev.mailrun.engine.store.RowScan;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;

@@ -1,11 +1,17 @@
 package dev.mailrun.bench.preload;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.replication.log.Records;
+import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.server.StoreDirectory;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -52,22 +58,38 @@ final class NodeStores {
   }
 
   /** Opens the store in {@code directory} like a node, and creates it if there is none. */
-  StateStore openStore(Path directory) {
+  ArchiveStore openStore(Path directory) {
     return StoreDirectory.openFiles(directory, settings);
   }
 
-  /** Replaces each node's store by a copy of the one in {@code source}, with its own replicas. */
-  void installCopies(Path source) {
+  /**
+   * Replaces each node's store by a copy of the one in {@code source}, with its own replicas. Each
+   * partition's metadata gets the fields of {@code addition}.
+   */
+  void installCopies(Path source, PartitionMetadata addition) {
     replicaRowsByStore.entrySet().parallelStream()
         .forEach(
             node -> {
               deleteDirectory(node.getKey());
               copyStore(source, node.getKey());
               try (StateStore store = openStore(node.getKey())) {
+                node.getValue().replaceValues(_ -> true, replica -> addMetadata(replica, addition));
                 store.write(node.getValue());
                 store.flush();
               }
             });
+  }
+
+  /** Serialized messages merge when they are concatenated. */
+  private static byte[] addMetadata(byte[] replica, PartitionMetadata addition) {
+    ReplicaRecord.Builder record = Records.parseReplica(replica).toBuilder();
+    if (record.hasState()
+        && Records.decodeSlots(record.getState().getSlots()).firstSlot() < Slots.COUNT) {
+      record
+          .getStateBuilder()
+          .setMetadata(record.getState().getMetadata().concat(addition.toByteString()));
+    }
+    return record.build().toByteArray();
   }
 
   static void deleteDirectory(Path directory) {
@@ -87,8 +109,9 @@ final class NodeStores {
     var rows = new WriteBatch();
     try (StateStore store = openStore(directory);
         var runs = store.openCursor(Table.RUNS, Slots.encodeKeyPrefix(Slots.COUNT));
+        var archived = store.openCursor(Table.ARCHIVED_RUNS, Slots.encodeKeyPrefix(Slots.COUNT));
         var replicas = store.openCursor(Table.REPLICAS, REPLICA_END_KEY)) {
-      if (runs.seek(Slots.encodeKeyPrefix(0))) {
+      if (runs.seek(Slots.encodeKeyPrefix(0)) || archived.seek(Slots.encodeKeyPrefix(0))) {
         throw new IllegalArgumentException("--preload would delete the runs in " + directory);
       }
       for (boolean hasKey = replicas.seek(new byte[0]); hasKey; hasKey = replicas.next()) {
@@ -106,12 +129,14 @@ final class NodeStores {
     return rows.getMutations().stream().map(row -> ByteBuffer.wrap(row.key())).toList();
   }
 
-  /** RocksDB never changes a table or blob file, so the nodes can share them by hard links. */
+  /** No table, blob or archive file ever changes, so the nodes can share them by hard links. */
   private static void copyStore(Path source, Path target) {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Path copy = target.resolve(source.relativize(path));
-        if (path.toString().endsWith(".sst") || path.toString().endsWith(".blob")) {
+        if (path.toString().endsWith(".sst")
+            || path.toString().endsWith(".blob")
+            || requireNonNull(path.getParent()).endsWith(ArchiveStore.DIRECTORY)) {
           Files.createLink(copy, path);
         } else {
           Files.copy(path, copy);

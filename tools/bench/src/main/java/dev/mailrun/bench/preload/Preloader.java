@@ -8,10 +8,10 @@ import dev.mailrun.bench.model.PreloadManifest;
 import dev.mailrun.bench.model.RunScript;
 import dev.mailrun.bench.model.Workload;
 import dev.mailrun.bench.model.WorkloadKind;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -27,15 +27,13 @@ import org.rocksdb.RocksDBException;
 /**
  * Builds the store that a node has after a whole retention period, and gives each node a copy.
  *
- * <p>Most runs are bulk-loaded, the oldest into the deepest level. The newest ones, as many as the
- * store can keep in memory, take its ordinary write path, so that it decides where they are.
+ * <p>Closed runs go straight into archive files. The newest live runs, as many as the store can
+ * keep in memory, take its ordinary write path, so that it decides where they are. The others are
+ * bulk-loaded, the oldest into the deepest level.
  */
 public final class Preloader implements AutoCloseable {
   /** The end of each level's part of the bulk-loaded runs. A level has a fifth of the one below. */
   private static final double[] LEVEL_END_FRACTIONS = {0.8, 0.96, 0.992, 1};
-
-  /** Slightly more of its resident runs than a store keeps closed ones. It evicts the excess. */
-  private static final double RESIDENT_CLOSED_FRACTION = 0.3;
 
   private static final int WRITE_BATCH_ROWS = 4_096;
 
@@ -70,10 +68,10 @@ public final class Preloader implements AutoCloseable {
     liveRuns =
         new RunSeries(
             kind == WorkloadKind.SHORT ? workload::formatShipmentId : workload::formatJourneyId,
-            (index, runId, batch) ->
-                templates.get(index % templates.size()).addCopy(runId, 0, batch));
+            (index, runId, tables, batch) ->
+                templates.get(index % templates.size()).addCopy(runId, 0, tables, batch));
     scratchDirectory = Files.createTempDirectory(dataDirectories.getFirst(), "preload");
-    liveRunBytes = measureRunBytes(liveRuns, 0, Integer.MAX_VALUE);
+    liveRunBytes = measureLiveBytes();
   }
 
   /** Returns the mean size of a live run on disk. */
@@ -86,36 +84,26 @@ public final class Preloader implements AutoCloseable {
     RunSeries closedRuns = createClosedSeries(closed);
     long[] closedBytes = new long[4];
     for (int index = 0; index < closed.cohorts().size(); index++) {
-      Cohort cohort = closed.cohorts().get(index);
-      closedBytes[index] = measureRunBytes(closedRuns, cohort.firstIndex(), cohort.runCount());
+      closedBytes[index] = measureClosedBytes(closedRuns, closed.cohorts().get(index));
     }
     printProgress("Executed and measured the templates");
 
-    int residentCount = nodes.estimateResidentRunCount();
-    int writtenClosedCount =
-        closed.cohorts().isEmpty()
-            ? 0
-            : Math.min(
-                (int) (RESIDENT_CLOSED_FRACTION * residentCount),
-                closed.cohorts().getLast().runCount());
-    int closedBulkEnd = closed.countRuns() - writtenClosedCount;
-    int liveBulkEnd = Math.max(0, liveRunCount - (residentCount - writtenClosedCount));
+    int liveBulkEnd = Math.max(0, liveRunCount - nodes.estimateResidentRunCount());
     Path image = scratchDirectory.resolve("image");
-    loadInBulk(image, loader -> addLevels(loader, closedRuns, closedBulkEnd, liveBulkEnd));
-    printProgress("Bulk-loaded %d closed and %d live runs".formatted(closedBulkEnd, liveBulkEnd));
-
-    try (StateStore store = nodes.openStore(image)) {
-      if (writtenClosedCount > 0) {
-        writeClosedRuns(store, closedRuns, closed.cohorts().getLast(), closedBulkEnd);
-      }
-      forEachBatch(liveRuns, liveBulkEnd, liveRunCount, range -> store.write(range.generateRows()));
+    loadInBulk(image, loader -> addLevels(loader, liveBulkEnd));
+    printProgress("Bulk-loaded %d live runs".formatted(liveBulkEnd));
+    try (ArchiveStore store = nodes.openStore(image)) {
+      ArchiveLoader.loadRuns(store, closedRuns, closed);
+      printProgress("Archived %d closed runs".formatted(closed.countRuns()));
+      writeLiveRuns(store, liveBulkEnd, liveRunCount);
       store.flush();
+      while (store.hasMerges()) {
+        store.flush();
+      }
     }
-    printProgress(
-        "Wrote %d closed and %d live runs"
-            .formatted(writtenClosedCount, liveRunCount - liveBulkEnd));
+    printProgress("Wrote %d live runs".formatted(liveRunCount - liveBulkEnd));
     loadInBulk(image, _ -> {});
-    nodes.installCopies(image);
+    nodes.installCopies(image, ArchiveLoader.createMetadata(closed));
     printProgress("Copied the store to each node");
     return new PreloadManifest.RunSizes(
         liveRunBytes, closedBytes[2], closedBytes[0], closedBytes[3], closedBytes[1]);
@@ -144,12 +132,12 @@ public final class Preloader implements AutoCloseable {
     }
     return new RunSeries(
         workload::formatClosedId,
-        (index, runId, batch) -> {
+        (index, runId, tables, batch) -> {
           Cohort cohort = closed.findCohort(index);
           List<RunTemplate> templates = requireNonNull(templatesByCohort.get(cohort));
           templates
               .get(index % templates.size())
-              .addCopy(runId, computeShift(cohort, index), batch);
+              .addCopy(runId, computeShift(cohort, index), tables, batch);
         });
   }
 
@@ -157,73 +145,43 @@ public final class Preloader implements AutoCloseable {
     return cohort.computeClosedAt(runIndex) - cohort.firstClosedAt();
   }
 
-  private void addLevels(BulkLoader loader, RunSeries closedRuns, int closedCount, int liveCount) {
+  private void addLevels(BulkLoader loader, int liveCount) {
     double start = 0;
     for (double end : LEVEL_END_FRACTIONS) {
-      var closedRows =
-          closedRuns.groupBySlot((int) (start * closedCount), (int) (end * closedCount));
-      var liveRows = liveRuns.groupBySlot((int) (start * liveCount), (int) (end * liveCount));
-      loader.addLevel(
-          slot -> {
-            WriteBatch batch = closedRows.apply(slot);
-            liveRows.apply(slot).getMutations().forEach(batch::add);
-            return batch;
-          });
+      loader.addLevel(liveRuns.groupBySlot((int) (start * liveCount), (int) (end * liveCount)));
       start = end;
     }
   }
 
-  /** Stores each run as open first, because a store may keep a run where it was while open. */
-  private static void writeClosedRuns(
-      StateStore store, RunSeries closedRuns, Cohort cohort, int firstIndex) {
-    RunTemplate started = RunTemplate.executeStart(RunScript.createSmall(), cohort);
-    var openRuns =
-        new RunSeries(
-            closedRuns.runIds(),
-            (index, runId, batch) -> started.addCopy(runId, computeShift(cohort, index), batch));
-    forEachBatch(
-        closedRuns,
-        firstIndex,
-        cohort.computeEndIndex(),
-        range -> {
-          WriteBatch opening = new Range(openRuns, range.firstIndex, range.endIndex).generateRows();
-          var closing = new WriteBatch();
-          opening.getMutations().stream()
-              .filter(row -> row.table() != Table.RUNS)
-              .forEach(row -> closing.delete(row.table(), row.key()));
-          range.generateRows().getMutations().forEach(closing::add);
-          store.write(opening);
-          store.write(closing);
-        });
-  }
-
-  private record Range(RunSeries runs, int firstIndex, int endIndex) {
-    WriteBatch generateRows() {
-      return runs.generateRows(IntStream.range(firstIndex, endIndex));
-    }
-  }
-
-  private static void forEachBatch(
-      RunSeries runs, int firstIndex, int endIndex, Consumer<Range> action) {
-    var sample = new Range(runs, firstIndex, Math.min(firstIndex + 100, endIndex));
-    int rowsPerRun = Math.ceilDiv(sample.generateRows().getMutations().size() + 1, 100);
-    int runCount = Math.ceilDiv(WRITE_BATCH_ROWS, rowsPerRun);
+  private void writeLiveRuns(StateStore store, int firstIndex, int endIndex) {
+    WriteBatch sample = liveRuns.generateRows(IntStream.range(0, 100));
+    int runCount = Math.ceilDiv(100 * WRITE_BATCH_ROWS, sample.getMutations().size());
     IntStream.range(0, Math.ceilDiv(endIndex - firstIndex, runCount))
         .parallel()
         .map(batchIndex -> firstIndex + batchIndex * runCount)
-        .forEach(
-            first -> action.accept(new Range(runs, first, Math.min(first + runCount, endIndex))));
+        .mapToObj(first -> IntStream.range(first, Math.min(first + runCount, endIndex)))
+        .forEach(runIndexes -> store.write(liveRuns.generateRows(runIndexes)));
   }
 
-  private long measureRunBytes(RunSeries runs, int firstIndex, int maxRunCount) throws IOException {
-    int runCount = Math.min(maxRunCount, SAMPLED_COPIES_PER_TEMPLATE * workload.templateCount());
+  private long measureLiveBytes() throws IOException {
+    int runCount = SAMPLED_COPIES_PER_TEMPLATE * workload.templateCount();
     Path directory = scratchDirectory.resolve("sample");
     long sizeBytes =
-        loadInBulk(
-            directory,
-            loader -> loader.addLevel(runs.groupBySlot(firstIndex, firstIndex + runCount)));
+        loadInBulk(directory, loader -> loader.addLevel(liveRuns.groupBySlot(0, runCount)));
     NodeStores.deleteDirectory(directory);
     return sizeBytes / runCount;
+  }
+
+  private long measureClosedBytes(RunSeries runs, Cohort cohort) {
+    int runCount =
+        Math.min(cohort.runCount(), SAMPLED_COPIES_PER_TEMPLATE * workload.templateCount());
+    Path directory = scratchDirectory.resolve("sample");
+    try (ArchiveStore store = nodes.openStore(directory)) {
+      ArchiveLoader.loadSample(store, runs, cohort, runCount);
+      return store.getFileBytes() / runCount;
+    } finally {
+      NodeStores.deleteDirectory(directory);
+    }
   }
 
   /** Creates the store in {@code directory} if there is none, and returns its final size. */

@@ -1,21 +1,27 @@
 package dev.mailrun.bench.preload;
 
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Numbered runs whose rows can be generated in any order, on any thread. */
 record RunSeries(IntFunction<String> runIds, Copier copier) {
-  /** Adds the rows of one run to a batch. */
+  /** Adds the rows that one run has in some tables to a batch. */
   interface Copier {
-    void addRows(int runIndex, String runId, WriteBatch batch);
+    void addRows(int runIndex, String runId, Predicate<Table> tables, WriteBatch batch);
   }
 
   /** Returns the rows of the runs at {@code runIndexes}, as a checkpoint would have them. */
   WriteBatch generateRows(IntStream runIndexes) {
+    return generateRows(runIndexes, _ -> true);
+  }
+
+  WriteBatch generateRows(IntStream runIndexes, Predicate<Table> tables) {
     var batch = new WriteBatch();
-    runIndexes.forEach(index -> copier.addRows(index, runIds.apply(index), batch));
+    runIndexes.forEach(index -> copier.addRows(index, runIds.apply(index), tables, batch));
     batch.allowCompression();
     batch.compressRecords();
     return batch;
@@ -23,6 +29,11 @@ record RunSeries(IntFunction<String> runIds, Copier copier) {
 
   /** Returns a function from a slot to the rows of its runs in a range of indexes. */
   IntFunction<WriteBatch> groupBySlot(int firstIndex, int endIndex) {
+    int[][] indexesBySlot = groupIndexesBySlot(firstIndex, endIndex);
+    return slot -> generateRows(IntStream.of(indexesBySlot[slot]));
+  }
+
+  int[][] groupIndexesBySlot(int firstIndex, int endIndex) {
     var slots = new short[endIndex - firstIndex];
     IntStream.range(firstIndex, endIndex)
         .parallel()
@@ -36,6 +47,6 @@ record RunSeries(IntFunction<String> runIds, Copier copier) {
     for (int offset = slots.length - 1; offset >= 0; offset--) {
       indexesBySlot[slots[offset]][--runCounts[slots[offset]]] = firstIndex + offset;
     }
-    return slot -> generateRows(IntStream.of(indexesBySlot[slot]));
+    return indexesBySlot;
   }
 }

@@ -7,6 +7,7 @@ import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.index.ListingIndex;
 import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -19,26 +20,32 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The rows of one run that the engine and the SDK executed, which it copies for other run IDs. A
- * copy has its own times of start, end and purge. It keeps the times of the template's events and
- * history entries, and its instance ID, which seeds the fingerprints of the reference IDs.
+ * copy has its own times of start and end. It keeps the times of the template's events and history
+ * entries, and its instance ID, which seeds the fingerprints of the reference IDs.
  */
 final class RunTemplate {
   private interface Row {
     void addCopy(byte[] runKey, long shiftMillis, WriteBatch batch);
   }
 
-  private final List<Row> rows = new ArrayList<>();
+  private final List<Map.Entry<Table, Row>> rows = new ArrayList<>();
 
   private RunTemplate(String runId, TestEnvironment environment) {
     SortedMapStore store = StoredRows.readRows(environment);
     int runKeyBytes = RunKeys.encodeRunKey(runId).length;
+    boolean hasHistory = !store.getEntries(Table.ARCHIVED_HISTORIES).isEmpty();
     for (Table table : Table.values()) {
       store
           .getEntries(table)
-          .forEach((key, value) -> rows.add(createRow(table, key, value, runKeyBytes)));
+          .forEach(
+              (key, value) ->
+                  rows.add(
+                      Map.entry(table, createRow(table, key, value, runKeyBytes, hasHistory))));
     }
   }
 
@@ -61,17 +68,13 @@ final class RunTemplate {
     return new RunTemplate(script.runId(), environment);
   }
 
-  /** Executes the first run of {@code cohort} until its first wait. */
-  static RunTemplate executeStart(RunScript script, ClosedRuns.Cohort cohort) {
-    long startedAt = cohort.firstClosedAt() - ClosedRuns.LIFETIME_MILLIS;
-    return new RunTemplate(script.runId(), startRun(script, startedAt));
-  }
-
   /** Adds the rows of a run {@code runId} that is {@code shiftMillis} later than the template. */
-  void addCopy(String runId, long shiftMillis, WriteBatch batch) {
+  void addCopy(String runId, long shiftMillis, Predicate<Table> tables, WriteBatch batch) {
     byte[] runKey = RunKeys.encodeRunKey(runId);
-    for (Row row : rows) {
-      row.addCopy(runKey, shiftMillis, batch);
+    for (Map.Entry<Table, Row> row : rows) {
+      if (tables.test(row.getKey())) {
+        row.getValue().addCopy(runKey, shiftMillis, batch);
+      }
     }
   }
 
@@ -91,34 +94,49 @@ final class RunTemplate {
     }
   }
 
-  private static Row createRow(Table table, byte[] key, byte[] value, int runKeyBytes) {
+  private static Row createRow(
+      Table table, byte[] key, byte[] value, int runKeyBytes, boolean hasHistory) {
     return switch (table) {
-      case RUNS -> createRecordRow(RecordCodec.decodeRecord(value).build());
+      case RUNS -> (runKey, _, batch) -> batch.put(table, runKey, value);
+      case ARCHIVED_RUNS, ARCHIVED_HISTORIES -> createArchivedRow(table, value, hasHistory);
       case OVERFLOW, PAYLOADS -> createItemRow(table, key, value, Short.BYTES + runKeyBytes);
       case TIMERS, RETENTION -> {
         DueIndex.Entry entry = DueIndex.decodeKey(key);
         yield (runKey, shift, batch) -> batch.put(table, copyKey(entry, runKey, shift), value);
       }
-      case LISTING -> {
+      case LISTING, ARCHIVED_COMPLETIONS -> {
         DueIndex.Entry entry = DueIndex.decodeKey(ListingIndex.removeStatus(key));
         int status = ListingIndex.decodeStatus(key);
         yield (runKey, shift, batch) ->
             batch.put(
-                table, ListingIndex.insertStatus(copyKey(entry, runKey, shift), status), value);
+                table,
+                ListingIndex.insertStatus(copyKey(entry, runKey, shift), status),
+                shiftValue(value, shift));
       }
       default -> throw new IllegalStateException("A template run has a row of table " + table);
     };
   }
 
-  private static Row createRecordRow(RunRecord template) {
+  private static byte[] shiftValue(byte[] indexValue, long shiftMillis) {
+    return indexValue.length == 0
+        ? indexValue
+        : ArchiveRows.encodeValue(
+            ArchiveRows.getTime(indexValue) + shiftMillis, ArchiveRows.getBody(indexValue));
+  }
+
+  private static Row createArchivedRow(Table table, byte[] value, boolean hasHistory) {
+    RunRecord template = RecordCodec.decodeRecord(ArchiveRows.getBody(value)).build();
     return (runKey, shiftMillis, batch) -> {
-      RunRecord.Builder record = template.toBuilder();
-      record.setStartedAt(record.getStartedAt() + shiftMillis);
-      if (record.hasPurgeAt()) {
-        record.setClosedAt(record.getClosedAt() + shiftMillis);
-        record.setPurgeAt(record.getPurgeAt() + shiftMillis);
-      }
-      batch.put(Table.RUNS, runKey, RecordCodec.encodeRecord(record));
+      long closedAt = template.getClosedAt() + shiftMillis;
+      RunRecord.Builder record =
+          template.toBuilder()
+              .setStartedAt(template.getStartedAt() + shiftMillis)
+              .setClosedAt(closedAt);
+      record
+          .getArchiveBuilder()
+          .setRunTime(table == Table.ARCHIVED_RUNS ? closedAt : 0)
+          .setHistoryTime(hasHistory ? closedAt : 0);
+      batch.put(table, runKey, ArchiveRows.encodeValue(closedAt, RecordCodec.encodeRecord(record)));
     };
   }
 

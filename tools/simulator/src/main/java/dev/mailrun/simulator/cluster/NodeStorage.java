@@ -1,6 +1,7 @@
 package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.storage.recordlog.RecordLogStore;
@@ -12,7 +13,7 @@ import java.util.random.RandomGenerator;
 /** The data directory of a node: its files and its ordered store. */
 public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
   private static final List<String> DIRECTORIES =
-      List.of("wal", "metadata", RecordLogStore.DIRECTORY);
+      List.of("wal", "metadata", RecordLogStore.DIRECTORY, ArchiveStore.DIRECTORY);
 
   public static NodeStorage createEmpty() {
     return new NodeStorage(new MemoryDisk(), new MemoryStateStore());
@@ -46,6 +47,10 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
     return new NodeStorage(disk, store.copyAfterCrash(random));
   }
 
+  public boolean hasArchiveFiles() {
+    return !disk.list(ArchiveStore.DIRECTORY).isEmpty();
+  }
+
   public long getUsedBytes() {
     return listFiles().stream().mapToLong(this::getSize).sum();
   }
@@ -66,6 +71,7 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
   long getSpareAndMetadataBytes() {
     return listFiles().stream()
         .filter(path -> !isSegment(path) && !path.startsWith(RecordLogStore.DIRECTORY))
+        .filter(path -> !path.startsWith(ArchiveStore.DIRECTORY))
         .mapToLong(this::getSize)
         .sum();
   }

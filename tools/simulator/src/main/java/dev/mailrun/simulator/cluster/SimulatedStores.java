@@ -5,15 +5,19 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.archive.ArchiveSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.recordlog.IndexRowRules;
 import dev.mailrun.storage.recordlog.RecordLogSettings;
 import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
  * Opens a node's store with record log settings that are drawn at each start, so that records
- * migrate into and out of the log, and segments are cleaned after a few commands.
+ * migrate into and out of the log, and segments are cleaned after a few commands. So are those of
+ * the archive, in which a few runs cause seals and merges.
  */
 final class SimulatedStores {
   private SimulatedStores() {}
@@ -28,7 +32,7 @@ final class SimulatedStores {
                 ? 256 << random.nextInt(4)
                 : Integer.MAX_VALUE,
             /* minItemBytes= */ 1 << random.nextInt(10));
-    StateStore store =
+    StateStore recordLog =
         new RecordLogStore(storage.store(), storage.disk(), settings, random) {
           @Override
           public void write(WriteBatch batch) {
@@ -37,7 +41,16 @@ final class SimulatedStores {
           }
         };
 
+    var archiveSettings =
+        new ArchiveSettings(
+            /* sealBytes= */ 64 << random.nextInt(8),
+            /* blockBytes= */ 1 << random.nextInt(12),
+            /* mergeWidth= */ random.nextInt(2, 5));
+    var store =
+        new ArchiveStore(
+            recordLog, storage.disk(), archiveSettings, new SplittableRandom(random.nextLong()));
     verifyRecords(store);
+    store.verifyFiles();
     return store;
   }
 

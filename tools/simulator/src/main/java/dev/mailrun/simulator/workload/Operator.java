@@ -22,12 +22,15 @@ import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Scheduler;
+import dev.mailrun.transport.client.ClusterClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +46,7 @@ public final class Operator {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
+  private int pendingCount;
 
   public Operator(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
     this.scheduler = scheduler;
@@ -51,18 +55,44 @@ public final class Operator {
   }
 
   public void submitCommand(Command command, Consumer<CommandResult> onResult) {
-    Consumer<CommandResult> callback =
+    repeatRequest(
+        (client, callback) -> client.submit(command, REQUEST_TIMEOUT.toNanos(), callback),
+        CommandResult::getCode,
+        onResult);
+  }
+
+  public void submitQuery(Query query, Consumer<QueryResult> onResult) {
+    repeatRequest(
+        (client, callback) -> client.query(query, REQUEST_TIMEOUT.toNanos(), callback),
+        QueryResult::getCode,
+        onResult);
+  }
+
+  /** Returns whether every submitted request has its final answer. */
+  public boolean isIdle() {
+    return pendingCount == 0;
+  }
+
+  private <T> void repeatRequest(
+      BiConsumer<ClusterClient, Consumer<T>> request,
+      Function<T, ResultCode> getCode,
+      Consumer<T> onResult) {
+    Consumer<T> callback =
         result -> {
-          if (Results.isRetryable(result)) {
-            scheduler.schedule(RETRY_DELAY, () -> submitCommand(command, onResult));
+          if (Results.isRetryable(Results.create(getCode.apply(result), ""))) {
+            scheduler.schedule(
+                RETRY_DELAY,
+                () -> {
+                  pendingCount--;
+                  repeatRequest(request, getCode, onResult);
+                });
           } else {
+            pendingCount--;
             onResult.accept(result);
           }
         };
-    cluster
-        .getClients()
-        .getFirst()
-        .execute(client -> client.submit(command, REQUEST_TIMEOUT.toNanos(), callback));
+    pendingCount++;
+    cluster.getClients().getFirst().execute(client -> request.accept(client, callback));
   }
 
   /** Submits {@code commands} at the same time, and checks that none is refused. */

@@ -1,4 +1,4 @@
-package dev.mailrun.storage.recordlog;
+package dev.mailrun.engine.store;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,14 +7,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Merges two cursors that have no key in common. */
-final class MergedCursor implements Cursor {
+public final class MergedCursor implements Cursor {
   private final Runnable onClose;
   private Cursor current;
   private Cursor other;
   private byte @Nullable [] currentKey;
   private byte @Nullable [] otherKey;
 
-  MergedCursor(Cursor first, Cursor second, Runnable onClose) {
+  public MergedCursor(Cursor first, Cursor second, Runnable onClose) {
     this.current = first;
     this.other = second;
     this.onClose = onClose;
@@ -24,6 +24,17 @@ final class MergedCursor implements Cursor {
   public boolean seek(byte[] key) {
     otherKey = other.seek(key) ? other.getKey() : null;
     return selectLeastKey(current.seek(key));
+  }
+
+  @Override
+  public boolean seekInPrefix(byte[] key, int prefixLength) {
+    otherKey = other.seekInPrefix(key, prefixLength) ? other.getKey() : null;
+    return selectLeastKey(current.seekInPrefix(key, prefixLength));
+  }
+
+  @Override
+  public long getBlockReadCount() {
+    return current.getBlockReadCount() + other.getBlockReadCount();
   }
 
   @Override

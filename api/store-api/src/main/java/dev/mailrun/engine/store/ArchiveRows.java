@@ -1,0 +1,101 @@
+package dev.mailrun.engine.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of closed runs that no longer change. A value is a marker byte, a time and a body. The
+ * row exists until an {@link ArchiveExpiry} reaches that time, so nothing deletes it by key.
+ *
+ * <p>A put may replace a row, also by a tombstone, but must not have an earlier time. An expired
+ * row then hides only expired ones, and a store can drop it without looking at other files.
+ */
+public final class ArchiveRows {
+  public static final List<Table> TABLES =
+      List.of(
+          Table.ARCHIVED_RUNS,
+          Table.ARCHIVED_HISTORIES,
+          Table.ARCHIVED_COMPLETIONS,
+          Table.ARCHIVED_FAILURES,
+          Table.ARCHIVED_LABELS);
+
+  public static final int HEADER_BYTES = 1 + Long.BYTES;
+
+  /** A key of ARCHIVED_LABELS has its slot, and then the length of its label. */
+  public static final int LABEL_OFFSET = 2 * Short.BYTES;
+
+  // No value of RUNS starts with one of the markers.
+  private static final byte TOMBSTONE = 1;
+  private static final byte PLAIN = 2;
+
+  /** The marker of a body that the store has compressed. Only a {@link RowScan} returns it. */
+  public static final byte COMPRESSED = 3;
+
+  private ArchiveRows() {}
+
+  /** Returns whether {@code table} is one of {@link #TABLES}. */
+  public static boolean isArchiveTable(Table table) {
+    return switch (table) {
+      case ARCHIVED_RUNS,
+          ARCHIVED_HISTORIES,
+          ARCHIVED_COMPLETIONS,
+          ARCHIVED_FAILURES,
+          ARCHIVED_LABELS ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns the value of a run in RUNS or else in ARCHIVED_RUNS. {@link #hasBody} tells which. */
+  public static byte @Nullable [] readRun(KeyValueReader store, byte[] runKey) {
+    byte[] value = store.get(Table.RUNS, runKey);
+    return value == null ? store.get(Table.ARCHIVED_RUNS, runKey) : value;
+  }
+
+  /** Returns a value whose body of {@code bodyBytes} the caller fills in. */
+  public static byte[] allocateValue(long time, int bodyBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + bodyBytes).put(PLAIN).putLong(time).array();
+  }
+
+  public static byte[] encodeValue(long time, byte[] body) {
+    byte[] value = allocateValue(time, body.length);
+    System.arraycopy(body, 0, value, HEADER_BYTES, body.length);
+    return value;
+  }
+
+  /** Returns the value that deletes a row of {@code time}. No read of a store returns it. */
+  public static byte[] encodeTombstone(long time) {
+    return ByteBuffer.allocate(HEADER_BYTES).put(TOMBSTONE).putLong(time).array();
+  }
+
+  public static boolean isTombstone(byte[] value) {
+    return value[0] == TOMBSTONE;
+  }
+
+  /** Tells a value of ARCHIVED_RUNS from one of RUNS. */
+  public static boolean hasBody(byte[] value) {
+    return value[0] == PLAIN;
+  }
+
+  public static long getTime(byte[] value) {
+    return ByteBuffer.wrap(value).getLong(1);
+  }
+
+  public static byte[] getBody(byte[] value) {
+    return Arrays.copyOfRange(value, HEADER_BYTES, value.length);
+  }
+
+  /**
+   * Returns the length of the prefix by which {@code key} is looked up, or 0 if its table is only
+   * scanned.
+   */
+  public static int getLookupLength(Table table, byte[] key) {
+    return switch (table) {
+      case ARCHIVED_RUNS, ARCHIVED_HISTORIES -> key.length;
+      case ARCHIVED_LABELS -> LABEL_OFFSET + ByteBuffer.wrap(key).getChar(Short.BYTES);
+      default -> 0;
+    };
+  }
+}

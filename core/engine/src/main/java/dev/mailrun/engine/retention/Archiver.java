@@ -1,0 +1,177 @@
+package dev.mailrun.engine.retention;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.archive.ArchiveLedger;
+import dev.mailrun.engine.archive.ArchivedRun;
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.Archive;
+import dev.mailrun.engine.format.BlockGroup;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.item.ItemOverlay;
+import dev.mailrun.engine.item.RunItems;
+import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.Limits;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a closed run into the rows of the archive. It executes both purges on a copy of the run:
+ * the first leaves what outlives the history, and the deletions of both name every item. So the
+ * archive knows no format of an item, and answers exactly like a run that is purged in place.
+ *
+ * <p>The limits bound the work of one command, and the memory of one read. They are part of the
+ * state machine version.
+ */
+public final class Archiver {
+  private static final int MAX_EVENT_COUNT = 2_048;
+  private static final int MAX_HISTORY_LENGTH = 4 * MAX_EVENT_COUNT;
+  private static final int MAX_HISTORY_BYTES = 1 << 20;
+
+  /** The record, items and encoding of a history add to the bytes that its quota counts. */
+  private static final int MAX_HISTORY_ROW_BYTES = 2 * MAX_HISTORY_BYTES;
+
+  private static final int MAX_RUN_ROW_BYTES = 128 << 10;
+
+  private final ItemOverlay overlay;
+  private final RunRecord.Builder purged;
+
+  /** The changes of the items by the purge of the history. */
+  private final Map<ByteString, @Nullable ByteString> historyChanges;
+
+  /** The keys of the items that outlive the history. */
+  private final List<ByteString> remainingKeys = new ArrayList<>();
+
+  private Archiver(Run run, LogContext context) {
+    overlay = ItemOverlay.createAbove(run.getItems());
+    var copy = new Run(run.runId, run.record.build().toBuilder(), overlay, run.limits);
+    copy.payloads.selectFormat(context.rules().usesSha256(), context.rules().storesCodecMarks());
+    Retention.purgeWholeHistory(copy, context);
+    purged = copy.record.build().toBuilder();
+    historyChanges = new HashMap<>(overlay.getChanges());
+    Retention.deleteAllItems(copy, context);
+    for (ByteString key : overlay.getChanges().keySet()) {
+      if (findRemainingValue(key) != null) {
+        remainingKeys.add(key);
+      }
+    }
+  }
+
+  /** Returns the log time from which {@code run} is to be archived, or {@link Long#MAX_VALUE}. */
+  static long computeArchiveTime(Run run, LogContext context) {
+    RunRecord.Builder record = run.record;
+    if (!run.isClosed()
+        || !context.rules().archivesRuns()
+        || !Retention.isOnlyAwaitingExpiry(run, context)
+        || exceedsLimits(run)) {
+      return Long.MAX_VALUE;
+    }
+    long runTime = ArchiveLedger.computeRunTime(record, context.clock());
+    long historyTime = ArchiveLedger.computeRowTime(record.getClosedAt(), context.clock());
+    // The retention may have grown since the horizons passed this run. And its expiry raises the
+    // fence of deliveries no further than to its time.
+    if (runTime <= context.horizons().runTime()
+        || (!record.getHistoryPurged() && historyTime <= context.horizons().historyTime())
+        || record.getHighestAnsweredStamp() > runTime) {
+      return Long.MAX_VALUE;
+    }
+    return record.getAcknowledgedAt() == 0
+        ? context.now()
+        : record.getAcknowledgedAt() + Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS;
+  }
+
+  public static boolean isDue(Run run, LogContext context) {
+    return computeArchiveTime(run, context) <= context.now();
+  }
+
+  /** Returns whether {@code run} could be archived, but closed under rules without an archive. */
+  public static boolean isUnscheduled(Run run, LogContext context) {
+    return computeArchiveTime(run, context) < Retention.getPurgeTime(run);
+  }
+
+  private static boolean exceedsLimits(Run run) {
+    RunRecord.Builder record = run.record;
+    long historyBytes = record.getHistoryBytes() + record.getReadBytes() + record.getUnreadBytes();
+    return record.getArchiveOrBuilder().getOversized()
+        || run.mailbox.getEventCount() > MAX_EVENT_COUNT
+        || run.history.getLength() > MAX_HISTORY_LENGTH
+        || (!record.getHistoryPurged() && historyBytes > MAX_HISTORY_BYTES);
+  }
+
+  /** Makes the reads of {@link #archiveRun}, and changes nothing. */
+  static void readItems(Run run, LogContext context) {
+    ItemOverlay overlay = new Archiver(run, context).overlay;
+    overlay.getChanges().keySet().forEach(overlay::findBaseValue);
+  }
+
+  /**
+   * Deletes the items of a run that {@link #isDue}, and stores its history. Returns the run for its
+   * handle, or null if it turns out too large and is unchanged.
+   */
+  public static @Nullable Run archiveRun(Run run, LogContext context) {
+    return new Archiver(run, context).replaceRun(run, context);
+  }
+
+  private @Nullable Run replaceRun(Run run, LogContext context) {
+    Archive.Builder archive =
+        purged
+            .clearPurgeAt()
+            .getArchiveBuilder()
+            .setRunTime(ArchiveLedger.computeRunTime(run.record, context.clock()));
+    for (ByteString key : remainingKeys) {
+      archive.addItemsBuilder().setKey(key).setValue(requireNonNull(findRemainingValue(key)));
+    }
+    RunRecord whole = null;
+    if (!run.record.getHistoryPurged()) {
+      archive
+          .setHistoryTime(ArchiveLedger.computeRowTime(run.record.getClosedAt(), context.clock()))
+          .setHistoryLength(run.history.getLength());
+      whole = createHistoryRecord(run, archive.getHistoryTime());
+    }
+    if (purged.build().getSerializedSize() > MAX_RUN_ROW_BYTES
+        || (whole != null && whole.getSerializedSize() > MAX_HISTORY_ROW_BYTES)) {
+      return null;
+    }
+    overlay.getChanges().keySet().removeIf(key -> overlay.findBaseValue(key) == null);
+    overlay.writeChanges(run.getItems());
+    if (whole != null) {
+      run.getItems().putArchivedHistory(ArchivedRun.encodeHistory(whole));
+    }
+    return new Run(run.runId, purged, run.getItems(), run.limits);
+  }
+
+  private RunRecord createHistoryRecord(Run run, long historyTime) {
+    RunRecord.Builder whole = run.record.build().toBuilder().clearPurgeAt();
+    if (whole.hasOpenGroup()) {
+      whole.setOpenGroup(decompressGroup(whole.getOpenGroup()));
+    }
+    Archive.Builder archive = whole.getArchiveBuilder().setHistoryTime(historyTime);
+    for (ByteString key : overlay.getChanges().keySet()) {
+      ByteString value = historyChanges.containsKey(key) ? overlay.findBaseValue(key) : null;
+      if (value != null && ItemOverlay.decodeKind(key) == RunItems.Kind.BLOCK_GROUP) {
+        value = decompressGroup(StoredMessages.parse(BlockGroup.parser(), value)).toByteString();
+      }
+      if (value != null) {
+        archive.addItemsBuilder().setKey(key).setValue(value);
+      }
+    }
+    return whole.build();
+  }
+
+  /** The store compresses a whole history to less than half the size of its blocks. */
+  private static BlockGroup decompressGroup(BlockGroup group) {
+    BlockGroup.Builder plain = group.toBuilder().clearBlocks();
+    group.getBlocksList().forEach(block -> plain.addBlocks(HistoryBlocks.decompressBlock(block)));
+    return plain.build();
+  }
+
+  private @Nullable ByteString findRemainingValue(ByteString key) {
+    return historyChanges.containsKey(key) ? historyChanges.get(key) : overlay.findBaseValue(key);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.mailrun.storage.archive;
+
+import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.storage.archive.ArchiveFile.Extent;
+import dev.mailrun.storage.archive.ArchiveFile.Footer;
+import dev.mailrun.storage.disk.Checksums;
+import dev.mailrun.storage.disk.Disk;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Writes an {@link ArchiveFile}. No other thread may use it meanwhile. */
+final class ArchiveFileWriter {
+  /** An fsync of the Raft log waits behind whatever the disk has queued. */
+  private static final int WRITEBACK_BYTES = 256 << 10;
+
+  private static final int INDEX_BLOCK_DIVISOR = 2;
+
+  private final Disk disk;
+  private final FileKind kind;
+  private final long id;
+  private final int blockBytes;
+  private final Disk.OpenFile file;
+  private final Compressor compressor = new Compressor();
+  private final KeyFilter filter;
+  private final SlotSummary.Builder summary = new SlotSummary.Builder();
+  private final Block.Builder rows = new Block.Builder();
+  private final Block.Builder index = new Block.Builder();
+  private final Block.Builder root = new Block.Builder();
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private long writtenBytes;
+  private byte[] lastKey = {};
+  private long lastHash;
+  private long keyCount;
+  private int compressedValueBytes;
+  private boolean isClosed;
+
+  /** {@code maxKeyCount} sizes the filter. More keys only make it less selective. */
+  ArchiveFileWriter(Disk disk, FileKind kind, long id, long maxKeyCount, int blockBytes) {
+    this.disk = disk;
+    this.kind = kind;
+    this.id = id;
+    this.blockBytes = blockBytes;
+    if (!disk.exists(ArchiveStore.DIRECTORY)) {
+      disk.createDirectory(ArchiveStore.DIRECTORY);
+    }
+    file = disk.open(ArchiveFile.getPath(kind, id));
+    filter = KeyFilter.createForKeys(maxKeyCount);
+  }
+
+  void addRow(byte[] storedKey, byte[] value) {
+    if (Arrays.compareUnsigned(lastKey, storedKey) >= 0) {
+      throw new IllegalArgumentException("the rows of an archive file are not in ascending order");
+    }
+    int lookupLength = ArchiveKeys.getLookupLength(storedKey);
+    long hash = lookupLength == 0 ? lastHash : KeyFilter.computeHash(storedKey, lookupLength);
+    if (lookupLength > 0 && (hash != lastHash || keyCount == 0)) {
+      filter.addHash(hash);
+      keyCount++;
+    }
+    lastHash = hash;
+    lastKey = storedKey;
+    summary.addRow(
+        ArchiveKeys.getSlot(storedKey),
+        ArchiveRows.getTime(value),
+        storedKey.length + value.length);
+    rows.addRow(storedKey, value);
+    compressedValueBytes += Compressor.isCompressed(value) ? value.length : 0;
+    if (rows.getSizeBytes() >= blockBytes) {
+      endBlock();
+    }
+  }
+
+  /** Makes the file durable and opens it. Without rows, it deletes the file and returns null. */
+  @Nullable ArchiveFile finishFile() {
+    if (lastKey.length == 0) {
+      deleteFile();
+      return null;
+    }
+    if (rows.getSizeBytes() > 0) {
+      endBlock();
+    }
+    if (index.getSizeBytes() > 0) {
+      endIndexBlock();
+    }
+    Extent rootExtent = addFrame(root.takeBytes(), true);
+    Extent summaryExtent = addFrame(summary.encode(), true);
+    writeOutput();
+    ByteBuffer filterBytes = filter.getBytes();
+    var filterExtent = new Extent(writtenBytes, filterBytes.remaining());
+    int filterChecksum = Checksums.computeChecksum(filterBytes);
+    writeBytes(filterBytes);
+    writeBytes(
+        new Footer(id, keyCount, rootExtent, summaryExtent, filterExtent, filterChecksum).encode());
+    file.sync();
+    closeFile();
+    disk.syncDirectory(ArchiveStore.DIRECTORY);
+    return ArchiveFile.open(disk, kind, id);
+  }
+
+  void deleteFile() {
+    closeFile();
+    disk.delete(ArchiveFile.getPath(kind, id));
+  }
+
+  /** Leaves an unfinished file to the next start, which deletes it. */
+  void closeFile() {
+    if (!isClosed) {
+      isClosed = true;
+      filter.close();
+      compressor.close();
+      file.close();
+    }
+  }
+
+  private void endBlock() {
+    boolean isCompressible = compressedValueBytes < rows.getSizeBytes() / 8 * 7;
+    compressedValueBytes = 0;
+    index.addRow(lastKey, addFrame(rows.takeBytes(), isCompressible).encode());
+    if (index.getSizeBytes() >= blockBytes / INDEX_BLOCK_DIVISOR) {
+      endIndexBlock();
+    }
+  }
+
+  private void endIndexBlock() {
+    root.addRow(lastKey, addFrame(index.takeBytes(), false).encode());
+  }
+
+  private Extent addFrame(byte[] content, boolean compresses) {
+    byte[] body =
+        compresses ? compressor.compressBytes(content, 0, 1) : new byte[1 + content.length];
+    if (!compresses) {
+      System.arraycopy(content, 0, body, 1, content.length);
+    }
+    body[0] = compresses ? ArchiveFile.ZSTD_FRAME : ArchiveFile.PLAIN_FRAME;
+    var extent = new Extent(writtenBytes + output.size(), Checksums.BYTES + body.length);
+    int checksum = Checksums.computeChecksum(ByteBuffer.wrap(body));
+    output.writeBytes(ByteBuffer.allocate(Checksums.BYTES).putInt(checksum).array());
+    output.writeBytes(body);
+    if (output.size() >= WRITEBACK_BYTES) {
+      writeOutput();
+    }
+    return extent;
+  }
+
+  private void writeOutput() {
+    writeBytes(ByteBuffer.wrap(output.toByteArray()));
+    output.reset();
+  }
+
+  private void writeBytes(ByteBuffer bytes) {
+    int sizeBytes = bytes.remaining();
+    file.write(writtenBytes, bytes);
+    if (sizeBytes >= WRITEBACK_BYTES) {
+      file.startWriteback(writtenBytes, sizeBytes);
+    }
+    writtenBytes += sizeBytes;
+  }
+}

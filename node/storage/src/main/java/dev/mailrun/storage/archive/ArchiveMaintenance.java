@@ -1,0 +1,178 @@
+package dev.mailrun.storage.archive;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.disk.Disk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals staged rows, merges files and drops expired ones, in steps of bounded size. The caller
+ * serializes the calls. Writes of rows go on meanwhile, except while the manifest changes.
+ */
+final class ArchiveMaintenance {
+  /** A new file must leave this many times its size free. */
+  private static final int FREE_SPACE_FACTOR = 2;
+
+  private final ArchiveState state;
+  private final Disk disk;
+  private final ArchiveSettings settings;
+  private final MergePolicy policy;
+  private final LongSupplier fileIds;
+  private final Consumer<Runnable> changeState;
+  private final Consumer<ArchiveFile> retireFile;
+  private final List<Merge> merges = new ArrayList<>();
+
+  /**
+   * Creates an instance without a merge in progress.
+   *
+   * @param changeState runs a change of {@code state} while no other thread makes one
+   * @param retireFile receives a file after the manifest has dropped it
+   */
+  ArchiveMaintenance(
+      ArchiveState state,
+      Disk disk,
+      ArchiveSettings settings,
+      LongSupplier fileIds,
+      Consumer<Runnable> changeState,
+      Consumer<ArchiveFile> retireFile) {
+    this.state = state;
+    this.disk = disk;
+    this.settings = settings;
+    this.policy = new MergePolicy(settings);
+    this.fileIds = fileIds;
+    this.changeState = changeState;
+    this.retireFile = retireFile;
+  }
+
+  ArchiveFileWriter createWriter(FileKind kind, long maxKeyCount) {
+    return new ArchiveFileWriter(
+        disk, kind, fileIds.getAsLong(), maxKeyCount, settings.blockBytes());
+  }
+
+  /**
+   * Writes the staged rows to a file if they take {@code minBytes} and the disk has room. Returns
+   * their size, or 0.
+   */
+  long sealRows(FileKind kind, long minBytes) {
+    long freeBytes = disk.getFreeBytes();
+    var begun = new AtomicReference<ArchiveState.@Nullable StagingLog>();
+    changeState.accept(
+        () -> {
+          long sizeBytes = state.getLog(kind).sizeBytes;
+          if (sizeBytes >= minBytes && sizeBytes * (1 + FREE_SPACE_FACTOR) < freeBytes) {
+            begun.set(state.beginSeal(kind));
+          }
+        });
+    ArchiveState.StagingLog log = begun.get();
+    if (log == null) {
+      return 0;
+    }
+    FileSet set = state.getLatest().getSet(kind);
+    MergingCursor rows =
+        new FileSet(null, set.sealing(), List.of(), set.horizons())
+            .openCursor(ArchiveKeys.END, /* keepsTombstones= */ true);
+    ArchiveFileWriter writer = createWriter(kind, log.rowCount);
+    try {
+      for (boolean found = rows.seek(new byte[0]); found; found = rows.next()) {
+        writer.addRow(rows.getKey(), rows.getValue());
+      }
+      ArchiveFile file = writer.finishFile();
+      changeState.accept(() -> state.finishSeal(kind, log, file));
+    } finally {
+      writer.closeFile();
+    }
+    return log.sizeBytes;
+  }
+
+  /** Drops the files that have no visible row, and begins the merges that are due. */
+  void planWork(FileKind kind, boolean isDiskNearlyFull) {
+    FileSet set = state.getLatest().getSet(kind);
+    Predicate<LiveFile> isExpired = live -> live.findLiveSlot(0, set.horizons()) < 0;
+    List.copyOf(merges).stream()
+        .filter(merge -> merge.kind == kind)
+        .filter(
+            merge -> set.files().stream().allMatch(l -> !isInput(merge, l) || isExpired.test(l)))
+        .forEach(this::abandonMerge);
+    List<ArchiveFile> expired =
+        set.files().stream()
+            .filter(live -> !isBusy(live) && isExpired.test(live))
+            .map(live -> live.file)
+            .toList();
+    if (!expired.isEmpty()) {
+      replaceFiles(kind, expired, null);
+    }
+    FileSet remaining = state.getLatest().getSet(kind);
+    for (List<LiveFile> inputs :
+        policy.listCandidates(kind, remaining, this::isBusy, isDiskNearlyFull)) {
+      long reservedBytes =
+          Merge.estimateLiveBytes(remaining, inputs)
+              + merges.stream().mapToLong(merge -> merge.liveBytes).sum();
+      if (reservedBytes * (1 + FREE_SPACE_FACTOR) < disk.getFreeBytes()) {
+        long keyCount = inputs.stream().mapToLong(live -> live.file.keyCount).sum();
+        merges.add(new Merge(remaining, inputs, createWriter(kind, keyCount)));
+      }
+    }
+  }
+
+  boolean hasMerges() {
+    return !merges.isEmpty();
+  }
+
+  /**
+   * Continues the smallest merge, so that a large one does not let new files accumulate. Returns
+   * the bytes that it has copied.
+   */
+  long continueMerge(long maxBytes, boolean isDiskNearlyFull) {
+    Merge merge = Collections.min(merges, Comparator.comparingLong(each -> each.liveBytes));
+    if (disk.getFreeBytes() <= merge.liveBytes) {
+      abandonMerge(merge);
+      return 0;
+    }
+    long copiedBytes = merge.copyRows(maxBytes);
+    if (merge.isDone()) {
+      ArchiveFile file = merge.writer.finishFile();
+      long sequence = merge.inputs.getLast().sequence;
+      merges.remove(merge);
+      replaceFiles(
+          merge.kind,
+          merge.listInputFiles(),
+          file == null ? null : new LiveFile(file, sequence, merge.deletedSlots));
+      planWork(merge.kind, isDiskNearlyFull);
+    }
+    return copiedBytes;
+  }
+
+  void onSlotsDeleted(SlotRange slots) {
+    merges.forEach(merge -> merge.deletedSlots.set(slots.firstSlot(), slots.endSlot()));
+  }
+
+  void closeMerges() {
+    merges.forEach(merge -> merge.writer.closeFile());
+    merges.clear();
+  }
+
+  private void abandonMerge(Merge merge) {
+    merges.remove(merge);
+    merge.writer.deleteFile();
+  }
+
+  private boolean isBusy(LiveFile live) {
+    return merges.stream().anyMatch(merge -> isInput(merge, live));
+  }
+
+  private static boolean isInput(Merge merge, LiveFile live) {
+    return merge.inputs.stream().anyMatch(input -> input.file.equals(live.file));
+  }
+
+  private void replaceFiles(FileKind kind, List<ArchiveFile> removed, @Nullable LiveFile added) {
+    changeState.accept(() -> state.replaceFiles(kind, removed, added));
+    removed.forEach(retireFile);
+  }
+}

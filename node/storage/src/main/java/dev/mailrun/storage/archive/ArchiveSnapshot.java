@@ -1,0 +1,175 @@
+package dev.mailrun.storage.archive;
+
+import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.engine.store.RowScan;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.StoreKeys;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A view of the archive and the underlying store after one write. It pins its files. */
+final class ArchiveSnapshot implements StateStore.Snapshot {
+  final ArchiveVersion version;
+  private final StateStore.Snapshot inner;
+  private final Consumer<ArchiveSnapshot> onClose;
+  private volatile boolean isClosed;
+
+  ArchiveSnapshot(
+      StateStore.Snapshot inner, ArchiveVersion version, Consumer<ArchiveSnapshot> onClose) {
+    this.inner = inner;
+    this.version = version;
+    this.onClose = onClose;
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return ArchiveRows.isArchiveTable(table)
+        ? getSet(table).readValue(table, key, true)
+        : inner.get(table, key);
+  }
+
+  @Override
+  public Cursor openCursor(Table table, byte[] endKey) {
+    return ArchiveRows.isArchiveTable(table)
+        ? new TableCursor(table, endKey, () -> {})
+        : inner.openCursor(table, endKey);
+  }
+
+  /** Opens a cursor over a table of the archive, whose closing closes this snapshot. */
+  Cursor openOwningCursor(Table table, byte[] endKey) {
+    return new TableCursor(table, endKey, this::close);
+  }
+
+  /** The archive's rows come last, and their large values stay compressed. */
+  @Override
+  public RowScan scanRows(List<Table> tables, SlotRange slots) {
+    RowScan innerScan =
+        inner.scanRows(tables.stream().filter(t -> !ArchiveRows.isArchiveTable(t)).toList(), slots);
+    var remainingTables = new ArrayDeque<>(tables);
+    remainingTables.removeIf(table -> !ArchiveRows.isArchiveTable(table));
+    return new RowScan() {
+      private boolean hasInnerRows = true;
+      private @Nullable TableCursor cursor;
+
+      @Override
+      public @Nullable Mutation readRow() {
+        Mutation row = hasInnerRows ? innerScan.readRow() : null;
+        hasInnerRows = row != null;
+        while (row == null && !remainingTables.isEmpty()) {
+          Table table = remainingTables.getFirst();
+          boolean found;
+          if (cursor == null) {
+            cursor = new TableCursor(table, Slots.encodeKeyPrefix(slots.endSlot()), () -> {});
+            found = cursor.seek(Slots.encodeKeyPrefix(slots.firstSlot()));
+          } else {
+            found = cursor.next();
+          }
+          if (found) {
+            row = new Mutation(table, cursor.getKey(), cursor.rows.getValue());
+          } else {
+            cursor = null;
+            remainingTables.removeFirst();
+          }
+        }
+        return row;
+      }
+    };
+  }
+
+  @Override
+  public void restrictTo(List<SlotRange> slotRanges) {
+    inner.restrictTo(slotRanges);
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    inner.close();
+    onClose.accept(this);
+  }
+
+  private FileSet getSet(Table table) {
+    checkOpen();
+    return version.getSet(FileKind.forTable(table));
+  }
+
+  /** The memory of a filter is freed with its file. */
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the snapshot is closed");
+    }
+  }
+
+  private final class TableCursor implements Cursor {
+    private final Table table;
+    private final MergingCursor rows;
+    private final Runnable onCursorClose;
+
+    /** The prefix of the last seek, unless that was unfiltered. */
+    private byte[] storedPrefix = {};
+
+    TableCursor(Table table, byte[] endKey, Runnable onCursorClose) {
+      this.table = table;
+      this.rows = getSet(table).openCursor(StoreKeys.encodeKey(table, endKey), false);
+      this.onCursorClose = onCursorClose;
+    }
+
+    @Override
+    public boolean seek(byte[] key) {
+      storedPrefix = new byte[0];
+      return rows.seek(StoreKeys.encodeKey(table, key));
+    }
+
+    @Override
+    public boolean seekInPrefix(byte[] key, int prefixLength) {
+      if (table != Table.ARCHIVED_LABELS
+          || prefixLength < ArchiveRows.LABEL_OFFSET
+          || prefixLength < ArchiveRows.getLookupLength(table, key)) {
+        return Cursor.super.seekInPrefix(key, prefixLength);
+      }
+      checkOpen();
+      byte[] storedKey = StoreKeys.encodeKey(table, key);
+      storedPrefix = Arrays.copyOf(storedKey, 1 + prefixLength);
+      long hash = KeyFilter.computeHash(storedKey, ArchiveKeys.getLookupLength(storedKey));
+      return rows.seekFiltered(storedKey, hash) && isInPrefix();
+    }
+
+    @Override
+    public boolean next() {
+      return rows.next() && isInPrefix();
+    }
+
+    private boolean isInPrefix() {
+      byte[] key = rows.getKey();
+      int length = storedPrefix.length;
+      return key.length >= length && Arrays.equals(key, 0, length, storedPrefix, 0, length);
+    }
+
+    @Override
+    public byte[] getKey() {
+      return StoreKeys.decodeKey(rows.getKey());
+    }
+
+    @Override
+    public byte[] getValue() {
+      return Compressor.decompressValue(rows.getValue());
+    }
+
+    @Override
+    public long getBlockReadCount() {
+      return rows.getBlockReadCount();
+    }
+
+    @Override
+    public void close() {
+      onCursorClose.run();
+    }
+  }
+}

@@ -1,0 +1,465 @@
+package dev.mailrun.storage.archive;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import com.github.luben.zstd.util.Native;
+import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.engine.store.RowScan;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.StoreKeys;
+import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.disk.FileSystemDisk;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the {@link ArchiveRows} in immutable files, and everything else in another store. New rows
+ * are <i>staged</i> in memory, <i>sealed</i> into a file during a flush, and merged into larger
+ * files. A file is deleted when all its rows have expired.
+ *
+ * <p><b>Recovery.</b> The underlying store recovers a prefix of its writes, and that prefix alone
+ * decides what the archive holds:
+ *
+ * <ol>
+ *   <li>A write gives it the staged rows and the horizons as rows of the {@link ArchiveManifest},
+ *       in one batch with the other mutations. So it costs no sync of its own.
+ *   <li>A new file and its directory are synced before the write that adds it to the manifest, and
+ *       removes the staged rows or the files that it replaces. A start deletes every other file.
+ *   <li>A file is deleted only after a flush has made its removal from the manifest durable, and
+ *       when no snapshot or read uses it.
+ *   <li>{@link #deleteSlots} deletes the archive's rows first. A crash may leave the others.
+ *   <li>After a failed write or sync, all later writes fail too.
+ * </ol>
+ *
+ * <p>Reads depend on the horizons, and never on whether an expired row is still in a file.
+ */
+public final class ArchiveStore implements StateStore {
+  public static final String DIRECTORY = "archive";
+
+  /** Merges copy up to this many bytes for each sealed one, which exceeds what they need. */
+  private static final int MERGE_RATIO = 8;
+
+  // The bounds of what one flush copies. These and the next are multiples of the size of a seal.
+  private static final int MIN_MERGE_SEALS = 4;
+  private static final int MAX_MERGE_SEALS = 64;
+
+  // Beyond these, a write does the work itself, which paces a snapshot that outruns the flushes.
+  private static final int MAX_STAGED_SEALS = 4;
+  private static final int MAX_DEBT_SEALS = 512;
+
+  /** A durable file that is not yet part of the store. */
+  public static final class PreparedFile {
+    private final ArchiveFile file;
+
+    private PreparedFile(ArchiveFile file) {
+      this.file = file;
+    }
+  }
+
+  private final StateStore inner;
+  private final Disk disk;
+  private final ArchiveSettings settings;
+  private final ArchiveState state;
+  private final ArchiveMaintenance maintenance;
+  private final Set<ArchiveSnapshot> snapshots = ConcurrentHashMap.newKeySet();
+
+  /** The files that the manifest has dropped. */
+  private final Queue<ArchiveFile> retiredFiles = new ConcurrentLinkedQueue<>();
+
+  /** Guards {@link #maintenance}. It is acquired before {@link #writeLock}. */
+  private final Lock maintenanceLock = new ReentrantLock(true);
+
+  /** Guards the changes of {@link #state}, and {@link #compressor}. */
+  private final Lock writeLock = new ReentrantLock(true);
+
+  /** Shared from getting a version until it is read or pinned. */
+  private final ReadWriteLock readBarrier = new ReentrantReadWriteLock();
+
+  private final AtomicLong mergeDebtBytes = new AtomicLong();
+  private @Nullable Compressor compressor;
+  private boolean isClosed;
+  private volatile @Nullable RuntimeException failure;
+  private volatile boolean isMaintenanceDue;
+  private volatile boolean hasNewRows;
+  private volatile boolean isDiskNearlyFull;
+
+  /**
+   * Opens a store that owns {@code inner}, all of whose writes must be durable.
+   *
+   * @param random the source of the IDs of files
+   */
+  public ArchiveStore(
+      StateStore inner, Disk disk, ArchiveSettings settings, RandomGenerator random) {
+    this.inner = inner;
+    this.disk = disk;
+    this.settings = settings;
+    try {
+      state = new ArchiveState(inner, disk);
+    } catch (RuntimeException e) {
+      try (inner) {
+        throw e;
+      }
+    }
+    maintenance =
+        new ArchiveMaintenance(
+            state,
+            disk,
+            settings,
+            random::nextLong,
+            change -> runLocked(writeLock, change),
+            retiredFiles::add);
+    isMaintenanceDue = state.getLatest().sequence() > 0;
+  }
+
+  /** Opens the archive of a node, whose underlying store is in {@code directory}. */
+  public static ArchiveStore open(StateStore inner, Path directory) {
+    // The default, the temporary directory, may forbid loading a library.
+    System.getProperties().putIfAbsent("ZstdTempFolder", directory.toAbsolutePath().toString());
+    Native.load();
+    return new ArchiveStore(
+        inner, new FileSystemDisk(directory), ArchiveSettings.DEFAULT, new SecureRandom());
+  }
+
+  public StateStore getInner() {
+    return inner;
+  }
+
+  public long getFileCount() {
+    return state.getLatest().streamFiles().count();
+  }
+
+  /** Returns whether later flushes have merges to continue. */
+  public boolean hasMerges() {
+    var hasMerges = new AtomicBoolean();
+    runLocked(maintenanceLock, () -> hasMerges.set(maintenance.hasMerges()));
+    return hasMerges.get();
+  }
+
+  public long getFileBytes() {
+    ArchiveVersion version = state.getLatest();
+    return version.runs().sumFileBytes() + version.histories().sumFileBytes();
+  }
+
+  /** Reads every block, and throws a {@code CorruptionException} if one is damaged. */
+  public void verifyFiles() {
+    try (ArchiveSnapshot snapshot = openArchiveSnapshot()) {
+      snapshot.version.streamFiles().forEach(live -> live.file.verifyBlocks());
+    }
+  }
+
+  /** Also compresses the large archived values of {@code batch}, which followers then copy. */
+  @Override
+  public void write(WriteBatch batch) {
+    if (batch.getMutations().stream().noneMatch(ArchiveStore::isArchiveMutation)) {
+      inner.write(batch);
+      return;
+    }
+    long maxStagedBytes = (long) MAX_STAGED_SEALS * settings.sealBytes();
+    var isOverfull = new AtomicBoolean();
+    runLocked(
+        writeLock,
+        () -> {
+          batch.replaceValues(ArchiveRows::isArchiveTable, this::compressValue);
+          List<Mutation> mutations = new ArrayList<>(batch.getMutations());
+          mutations.removeIf(mutation -> !isArchiveMutation(mutation));
+          state.writeMutations(mutations, batch.copyWithout(ArchiveStore::isArchiveMutation));
+          hasNewRows |= mutations.stream().anyMatch(row -> row.table() != Table.ARCHIVE_EXPIRY);
+          isMaintenanceDue = true;
+          isOverfull.set(
+              Stream.of(FileKind.values())
+                  .anyMatch(kind -> state.getLog(kind).sizeBytes >= maxStagedBytes));
+        });
+    if (isOverfull.get()) {
+      sealRows(maxStagedBytes);
+      if (mergeDebtBytes.get() > (long) MAX_DEBT_SEALS * settings.sealBytes()) {
+        mergeFiles(MERGE_RATIO * maxStagedBytes);
+      }
+    }
+  }
+
+  private static boolean isArchiveMutation(Mutation mutation) {
+    return ArchiveRows.isArchiveTable(mutation.table()) || mutation.table() == Table.ARCHIVE_EXPIRY;
+  }
+
+  private byte[] compressValue(byte[] value) {
+    compressor = compressor == null ? new Compressor() : compressor;
+    return compressor.compressValue(value);
+  }
+
+  /**
+   * Writes a file for {@link #addFile}, concurrently with anything else.
+   *
+   * @param rows at least one put, ordered by the format ID of the table and by key. They are all of
+   *     ARCHIVED_HISTORIES, or none is
+   * @param runCount sizes the filter
+   */
+  public PreparedFile prepareFile(RowScan rows, long runCount) {
+    Mutation row = requireNonNull(rows.readRow(), "a file needs a row");
+    ArchiveFileWriter writer = maintenance.createWriter(FileKind.forTable(row.table()), runCount);
+    try (var valueCompressor = new Compressor()) {
+      for (; row != null; row = rows.readRow()) {
+        writer.addRow(
+            StoreKeys.encodeKey(row.table(), row.key()),
+            valueCompressor.compressValue(requireNonNull(row.value())));
+      }
+      return new PreparedFile(requireNonNull(writer.finishFile()));
+    } finally {
+      writer.closeFile();
+    }
+  }
+
+  /** Adds the rows of a file, like a write. The store must never have had their keys. */
+  public void addFile(PreparedFile prepared) {
+    runLocked(maintenanceLock, () -> runLocked(writeLock, () -> state.addFile(prepared.file)));
+    isMaintenanceDue = true;
+  }
+
+  @Override
+  public void deleteSlots(SlotRange slots) {
+    runLocked(
+        maintenanceLock,
+        () -> {
+          runLocked(writeLock, () -> state.deleteSlots(slots));
+          maintenance.onSlotsDeleted(slots);
+        });
+    isMaintenanceDue = state.getLatest().sequence() > 0;
+    inner.deleteSlots(slots);
+  }
+
+  /** Also seals, merges and deletes files, with work in proportion to the rows that are new. */
+  @Override
+  public void flush() {
+    if (isMaintenanceDue) {
+      isMaintenanceDue = false;
+      boolean isIdle = !hasNewRows;
+      hasNewRows = false;
+      sealRows(isIdle ? 1 : settings.sealBytes());
+      mergeFiles(
+          Math.clamp(
+              mergeDebtBytes.get(),
+              (long) MIN_MERGE_SEALS * settings.sealBytes(),
+              (long) MAX_MERGE_SEALS * settings.sealBytes()));
+      isDiskNearlyFull = false;
+    }
+    List<ArchiveFile> droppedFiles = List.copyOf(retiredFiles);
+    inner.flush();
+    if (!droppedFiles.isEmpty()) {
+      deleteUnusedFiles(droppedFiles);
+    }
+  }
+
+  private void sealRows(long minSealedBytes) {
+    runLocked(
+        maintenanceLock,
+        () -> {
+          for (FileKind kind : FileKind.values()) {
+            mergeDebtBytes.addAndGet(MERGE_RATIO * maintenance.sealRows(kind, minSealedBytes));
+            maintenance.planWork(kind, isDiskNearlyFull);
+          }
+        });
+  }
+
+  /** Each step releases the lock, for which a write or a deletion of slots may wait. */
+  private void mergeFiles(long budgetBytes) {
+    var hasMerges = new AtomicBoolean(true);
+    var copiedBytes = new AtomicLong();
+    while (copiedBytes.get() < budgetBytes && hasMerges.get()) {
+      runLocked(
+          maintenanceLock,
+          () -> {
+            if (maintenance.hasMerges()) {
+              copiedBytes.addAndGet(
+                  maintenance.continueMerge(settings.sealBytes(), isDiskNearlyFull));
+            }
+            hasMerges.set(maintenance.hasMerges());
+          });
+    }
+    mergeDebtBytes.updateAndGet(
+        debtBytes -> hasMerges.get() ? Math.max(0, debtBytes - copiedBytes.get()) : 0);
+    ArchiveVersion version = state.getLatest();
+    if (hasMerges.get()
+        || version.runs().staged() != null
+        || version.histories().staged() != null) {
+      isMaintenanceDue = true;
+    }
+  }
+
+  private void deleteUnusedFiles(List<ArchiveFile> droppedFiles) {
+    // A read or a snapshot that begins after this cannot find the files.
+    runLocked(readBarrier.writeLock(), () -> {});
+    Set<ArchiveFile> pinnedFiles = listPinnedFiles();
+    for (ArchiveFile file : droppedFiles) {
+      if (!pinnedFiles.contains(file) && retiredFiles.remove(file)) {
+        file.close();
+        disk.delete(file.getPath());
+      }
+    }
+  }
+
+  private Set<ArchiveFile> listPinnedFiles() {
+    return snapshots.stream()
+        .flatMap(snapshot -> snapshot.version.streamFiles())
+        .map(live -> live.file)
+        .collect(toSet());
+  }
+
+  @Override
+  public boolean canFlushFreeSpace() {
+    return isMaintenanceDue || !retiredFiles.isEmpty() || inner.canFlushFreeSpace();
+  }
+
+  @Override
+  public void reclaimSpace() {
+    isDiskNearlyFull = true;
+    isMaintenanceDue = state.getLatest().sequence() > 0;
+    inner.reclaimSpace();
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    if (!ArchiveRows.isArchiveTable(table)) {
+      return inner.get(table, key);
+    }
+    readBarrier.readLock().lock();
+    try {
+      return readValue(table, key, true);
+    } finally {
+      readBarrier.readLock().unlock();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getIfCached(Table table, byte[] key) {
+    if (!ArchiveRows.isArchiveTable(table)) {
+      return inner.getIfCached(table, key);
+    }
+    if (!readBarrier.readLock().tryLock()) {
+      return UNCACHED;
+    }
+    try {
+      return readValue(table, key, false);
+    } finally {
+      readBarrier.readLock().unlock();
+    }
+  }
+
+  private byte @Nullable [] readValue(Table table, byte[] key, boolean mayBlock) {
+    checkOpen();
+    return state.getLatest().getSet(FileKind.forTable(table)).readValue(table, key, mayBlock);
+  }
+
+  @Override
+  public List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
+    return ArchiveRows.isArchiveTable(table)
+        ? StateStore.super.getAll(table, keys)
+        : inner.getAll(table, keys);
+  }
+
+  @Override
+  public Cursor openCursor(Table table, byte[] endKey) {
+    return ArchiveRows.isArchiveTable(table)
+        ? openArchiveSnapshot().openOwningCursor(table, endKey)
+        : inner.openCursor(table, endKey);
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return openArchiveSnapshot();
+  }
+
+  /** It does not wait for a write, and tries again if one has overtaken it. */
+  private ArchiveSnapshot openArchiveSnapshot() {
+    while (true) {
+      Snapshot view = inner.openSnapshot();
+      readBarrier.readLock().lock();
+      try {
+        checkOpen();
+        ArchiveVersion version = state.findVersion(view);
+        if (version != null) {
+          var snapshot = new ArchiveSnapshot(view, version, snapshots::remove);
+          snapshots.add(snapshot);
+          return snapshot;
+        }
+      } finally {
+        readBarrier.readLock().unlock();
+      }
+      view.close();
+    }
+  }
+
+  @Override
+  public long estimateSizeBytes(SlotRange slots) {
+    return inner.estimateSizeBytes(slots)
+        + state.getLatest().streamFiles().mapToLong(live -> live.estimateSizeBytes(slots)).sum();
+  }
+
+  /** The files of snapshots that are still open stay in memory. */
+  @Override
+  public void close() {
+    List<Lock> locks = List.of(maintenanceLock, writeLock, readBarrier.writeLock());
+    locks.forEach(Lock::lock);
+    try (inner) {
+      if (!isClosed) {
+        isClosed = true;
+        failure = new IllegalStateException("the store is closed");
+        maintenance.closeMerges();
+        Set<ArchiveFile> pinnedFiles = listPinnedFiles();
+        Stream.concat(
+                state.getLatest().streamFiles().map(live -> live.file),
+                Stream.generate(retiredFiles::poll).takeWhile(Objects::nonNull))
+            .filter(file -> !pinnedFiles.contains(file))
+            .forEach(ArchiveFile::close);
+        if (compressor != null) {
+          compressor.close();
+        }
+      }
+    } finally {
+      locks.forEach(Lock::unlock);
+    }
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the store is closed");
+    }
+  }
+
+  private void runLocked(Lock lock, Runnable change) {
+    lock.lock();
+    try {
+      if (failure != null) {
+        throw failure;
+      }
+      change.run();
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    } catch (Error e) {
+      failure = new IllegalStateException("an earlier change of the archive failed", e);
+      throw e;
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.mailrun.storage.archive;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import dev.mailrun.engine.store.ArchiveRows;
+import java.util.Arrays;
+
+/** Compresses blocks and large values with zstd. One thread uses an instance at a time. */
+final class Compressor implements AutoCloseable {
+  /** A smaller value compresses better together with the others of its block. */
+  private static final int MIN_VALUE_BYTES = 768;
+
+  private static final int LEVEL = 1;
+
+  private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+
+  /** Returns the stored form of a {@code value} of {@link ArchiveRows}. */
+  byte[] compressValue(byte[] value) {
+    if (value.length < MIN_VALUE_BYTES || !ArchiveRows.hasBody(value)) {
+      return value;
+    }
+    byte[] stored = compressBytes(value, ArchiveRows.HEADER_BYTES, ArchiveRows.HEADER_BYTES);
+    System.arraycopy(value, 0, stored, 0, ArchiveRows.HEADER_BYTES);
+    stored[0] = ArchiveRows.COMPRESSED;
+    return stored;
+  }
+
+  static boolean isCompressed(byte[] stored) {
+    return stored[0] == ArchiveRows.COMPRESSED;
+  }
+
+  static byte[] decompressValue(byte[] stored) {
+    if (!isCompressed(stored)) {
+      return stored;
+    }
+    int offset = ArchiveRows.HEADER_BYTES;
+    byte[] value =
+        ArchiveRows.allocateValue(ArchiveRows.getTime(stored), getContentBytes(stored, offset));
+    decompressInto(stored, offset, value, offset);
+    return value;
+  }
+
+  /** Compresses {@code source} from {@code sourceOffset} on, after {@code headerBytes} zeros. */
+  byte[] compressBytes(byte[] source, int sourceOffset, int headerBytes) {
+    int sourceBytes = source.length - sourceOffset;
+    int maxBytes = (int) Zstd.compressBound(sourceBytes);
+    byte[] target = new byte[headerBytes + maxBytes];
+    int sizeBytes =
+        context.compressByteArray(target, headerBytes, maxBytes, source, sourceOffset, sourceBytes);
+    return Arrays.copyOf(target, headerBytes + sizeBytes);
+  }
+
+  static byte[] decompressBytes(byte[] source, int offset) {
+    byte[] content = new byte[getContentBytes(source, offset)];
+    decompressInto(source, offset, content, 0);
+    return content;
+  }
+
+  private static int getContentBytes(byte[] source, int offset) {
+    return Math.toIntExact(Zstd.getFrameContentSize(source, offset, source.length - offset));
+  }
+
+  /** The library throws an exception for invalid input. */
+  private static void decompressInto(byte[] source, int offset, byte[] target, int targetOffset) {
+    Zstd.decompressByteArray(
+        target, targetOffset, target.length - targetOffset, source, offset, source.length - offset);
+  }
+
+  @Override
+  public void close() {
+    context.close();
+  }
+}

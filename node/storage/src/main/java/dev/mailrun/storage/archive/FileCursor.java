@@ -1,0 +1,134 @@
+package dev.mailrun.storage.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of a file below a key. It reads nothing of deleted or fully expired slots. */
+final class FileCursor implements RowSource {
+  /** A block, and its number in its parent. */
+  private record Node(Block parent, int number, Block block) {}
+
+  private final LiveFile live;
+  private final Horizons horizons;
+  private final byte[] endKey;
+  private @Nullable Node index;
+  private @Nullable Node rows;
+
+  /** A listing alternates between the statuses of a slot, and so returns to the previous block. */
+  private @Nullable Node previousRows;
+
+  private long blockReadCount;
+  private int row;
+  private int liveSlot = -1;
+  private byte @Nullable [] key;
+
+  /** No row is from this key up to the current one. */
+  private byte @Nullable [] gapStartKey;
+
+  FileCursor(LiveFile live, Horizons horizons, byte[] endKey) {
+    this.live = live;
+    this.horizons = horizons;
+    this.endKey = endKey;
+  }
+
+  @Override
+  public void seek(byte[] storedKey) {
+    if (gapStartKey == null
+        || Arrays.compareUnsigned(storedKey, gapStartKey) < 0
+        || (key != null && Arrays.compareUnsigned(storedKey, key) > 0)) {
+      gapStartKey = storedKey;
+      seekLiveRow(storedKey);
+    }
+  }
+
+  @Override
+  public void next() {
+    byte[] current = requireNonNull(key);
+    Block block = requireNonNull(rows).block;
+    gapStartKey = null;
+    if (++row == block.getRowCount()) {
+      seekLiveRow(Arrays.copyOf(current, current.length + 1));
+      previousRows = null;
+      return;
+    }
+    key = block.getKey(row);
+    if (ArchiveKeys.getSlot(key) != liveSlot || Arrays.compareUnsigned(key, endKey) >= 0) {
+      seekLiveRow(key);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getKey() {
+    return key;
+  }
+
+  @Override
+  public byte[] getValue() {
+    return requireNonNull(rows).block.getValue(row);
+  }
+
+  @Override
+  public boolean mayContain(int slot, long hash) {
+    return live.file.filter.mayContain(hash) && live.hasSlot(slot);
+  }
+
+  @Override
+  public long getBlockReadCount() {
+    return blockReadCount;
+  }
+
+  private void seekLiveRow(byte[] firstKey) {
+    key = firstKey;
+    boolean isAtRow = false;
+    while (key != null && Arrays.compareUnsigned(key, endKey) < 0) {
+      int slot = ArchiveKeys.getSlot(key);
+      liveSlot = slot == liveSlot ? slot : live.findLiveSlot(slot, horizons);
+      if (liveSlot != slot) {
+        key =
+            liveSlot < 0
+                ? ArchiveKeys.getNextTableStart(key)
+                : ArchiveKeys.getSlotStart(key, liveSlot);
+        isAtRow = false;
+      } else if (isAtRow) {
+        return;
+      } else {
+        key = seekRow(key);
+        isAtRow = true;
+      }
+    }
+    key = null;
+  }
+
+  private byte @Nullable [] seekRow(byte[] storedKey) {
+    Block root = live.file.root;
+    int indexNumber = root.findCeiling(storedKey);
+    if (indexNumber == root.getRowCount()) {
+      return null;
+    }
+    if (index == null || !isNode(index, root, indexNumber)) {
+      index = readNode(root, indexNumber);
+    }
+    int number = index.block.findCeiling(storedKey);
+    if (rows == null || !isNode(rows, index.block, number)) {
+      Node found =
+          previousRows != null && isNode(previousRows, index.block, number)
+              ? previousRows
+              : readNode(index.block, number);
+      previousRows = rows;
+      rows = found;
+    }
+    row = rows.block.findCeiling(storedKey);
+    return rows.block.getKey(row);
+  }
+
+  private static boolean isNode(Node node, Block parent, int number) {
+    return node.parent.equals(parent) && node.number == number;
+  }
+
+  private Node readNode(Block parent, int number) {
+    blockReadCount++;
+    return new Node(parent, number, live.file.readBlock(parent, number));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.mailrun.storage.archive;
+
+import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.storage.MemoryTree;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.StoreKeys;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one {@link FileKind} after some write. It is immutable.
+ *
+ * @param staged the rows that no file has
+ * @param sealing earlier such rows, whose file is being written
+ * @param files from the earliest to the latest
+ */
+record FileSet(
+    @Nullable MemoryTree staged,
+    @Nullable MemoryTree sealing,
+    List<LiveFile> files,
+    Horizons horizons) {
+
+  FileSet withStaged(@Nullable MemoryTree newStaged, @Nullable MemoryTree newSealing) {
+    return new FileSet(newStaged, newSealing, files, horizons);
+  }
+
+  FileSet withFiles(List<LiveFile> newFiles) {
+    return new FileSet(staged, sealing, List.copyOf(newFiles), horizons);
+  }
+
+  FileSet withHorizons(Horizons newHorizons) {
+    return new FileSet(staged, sealing, files, newHorizons);
+  }
+
+  /** Implements {@link StateStore#get} or, without {@code mayBlock}, {@code getIfCached}. */
+  byte @Nullable [] readValue(Table table, byte[] key, boolean mayBlock) {
+    byte[] storedKey = StoreKeys.encodeKey(table, key);
+    int slot = StoreKeys.decodeSlot(key);
+    byte[] value = MemoryTree.findValue(staged, storedKey);
+    value = value == null ? MemoryTree.findValue(sealing, storedKey) : value;
+    int lookupLength = ArchiveRows.getLookupLength(table, key);
+    long hash = KeyFilter.computeHash(storedKey, 1 + lookupLength);
+    for (int index = files.size() - 1; index >= 0 && value == null; index--) {
+      LiveFile live = files.get(index);
+      if ((lookupLength == 0 || live.file.filter.mayContain(hash)) && live.hasSlot(slot)) {
+        if (!mayBlock) {
+          return StateStore.UNCACHED;
+        }
+        value = live.file.findValue(storedKey);
+      }
+    }
+    return value == null
+            || ArchiveRows.isTombstone(value)
+            || ArchiveRows.getTime(value) <= horizons.getTime(slot)
+        ? null
+        : Compressor.decompressValue(value);
+  }
+
+  MergingCursor openCursor(byte[] storedEndKey, boolean keepsTombstones) {
+    List<RowSource> sources = new ArrayList<>();
+    sources.add(new StagedRows(staged));
+    sources.add(new StagedRows(sealing));
+    files.reversed().forEach(live -> sources.add(new FileCursor(live, horizons, storedEndKey)));
+    return new MergingCursor(sources, horizons, storedEndKey, keepsTombstones);
+  }
+
+  long sumFileBytes() {
+    return files.stream().mapToLong(live -> live.file.sizeBytes).sum();
+  }
+}

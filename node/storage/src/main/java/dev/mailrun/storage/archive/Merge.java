@@ -1,0 +1,54 @@
+package dev.mailrun.storage.archive;
+
+import java.util.BitSet;
+import java.util.List;
+
+/** Copies the visible rows of adjacent files into a new one, a few at a time. */
+final class Merge {
+  final FileKind kind;
+  final List<LiveFile> inputs;
+
+  /** About the size of the result. */
+  final long liveBytes;
+
+  /** The slots that the store has deleted since the merge began. */
+  final BitSet deletedSlots = new BitSet();
+
+  final ArchiveFileWriter writer;
+  private final MergingCursor rows;
+  private boolean hasRow;
+
+  Merge(FileSet set, List<LiveFile> inputs, ArchiveFileWriter writer) {
+    this.kind = inputs.getFirst().file.kind;
+    this.inputs = inputs;
+    this.liveBytes = estimateLiveBytes(set, inputs);
+    this.writer = writer;
+    boolean hasEarlierFile = !set.files().getFirst().equals(inputs.getFirst());
+    rows =
+        new FileSet(null, null, inputs, set.horizons())
+            .openCursor(ArchiveKeys.END, /* keepsTombstones= */ hasEarlierFile);
+    hasRow = rows.seek(new byte[1]);
+  }
+
+  static long estimateLiveBytes(FileSet set, List<LiveFile> inputs) {
+    return inputs.stream().mapToLong(live -> live.estimateLiveBytes(set.horizons())).sum();
+  }
+
+  boolean isDone() {
+    return !hasRow;
+  }
+
+  /** Copies rows of about {@code maxBytes} before the compression of blocks, and returns that. */
+  long copyRows(long maxBytes) {
+    long copiedBytes = 0;
+    for (; hasRow && copiedBytes < maxBytes; hasRow = rows.next()) {
+      writer.addRow(rows.getKey(), rows.getValue());
+      copiedBytes += rows.getKey().length + rows.getValue().length;
+    }
+    return copiedBytes;
+  }
+
+  List<ArchiveFile> listInputFiles() {
+    return inputs.stream().map(live -> live.file).toList();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.mailrun.storage.archive;
+
+import org.jspecify.annotations.Nullable;
+
+/** A cursor over sorted rows, with their tombstones and expired rows. It needs no closing. */
+interface RowSource {
+  /** Moves to the first row at or after {@code storedKey}. */
+  void seek(byte[] storedKey);
+
+  void next();
+
+  /** Returns the key of the current row, or null at the end. The caller must not change it. */
+  byte @Nullable [] getKey();
+
+  byte[] getValue();
+
+  default long getBlockReadCount() {
+    return 0;
+  }
+
+  /** Returns false if no key in {@code slot} has a prefix with that {@link KeyFilter} hash. */
+  boolean mayContain(int slot, long hash);
+}

@@ -1,0 +1,103 @@
+package dev.mailrun.storage.archive;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The times and the size of a file's rows in each slot that has any. Partitions expire and leave
+ * independently, so only this tells whether a file is still needed.
+ */
+final class SlotSummary {
+  /** Collects the rows of a file. */
+  static final class Builder {
+    private final Map<Integer, LongSummaryStatistics> timesBySlot = new TreeMap<>();
+    private final Map<Integer, Long> sizesBySlot = new HashMap<>();
+    private LongSummaryStatistics times = new LongSummaryStatistics();
+    private int slot = -1;
+    private long sizeBytes;
+
+    void addRow(int rowSlot, long time, int rowBytes) {
+      if (rowSlot != slot) {
+        endSlot();
+        slot = rowSlot;
+        times = timesBySlot.computeIfAbsent(slot, _ -> new LongSummaryStatistics());
+      }
+      times.accept(time);
+      sizeBytes += rowBytes;
+    }
+
+    private void endSlot() {
+      sizesBySlot.merge(slot, sizeBytes, Long::sum);
+      sizeBytes = 0;
+    }
+
+    byte[] encode() {
+      endSlot();
+      ByteBuffer output = ByteBuffer.allocate(timesBySlot.size() * ENTRY_BYTES);
+      timesBySlot.forEach(
+          (usedSlot, slotTimes) ->
+              output
+                  .putChar((char) usedSlot.intValue())
+                  .putLong(slotTimes.getMin())
+                  .putLong(slotTimes.getMax())
+                  .putFloat(sizesBySlot.getOrDefault(usedSlot, 0L).floatValue()));
+      return output.array();
+    }
+  }
+
+  private static final int MIN_TIME_OFFSET = Character.BYTES;
+  private static final int MAX_TIME_OFFSET = MIN_TIME_OFFSET + Long.BYTES;
+  private static final int SIZE_OFFSET = MAX_TIME_OFFSET + Long.BYTES;
+  private static final int ENTRY_BYTES = SIZE_OFFSET + Float.BYTES;
+
+  private final ByteBuffer entries;
+  private final long minTime;
+
+  SlotSummary(byte[] encoded) {
+    entries = ByteBuffer.wrap(encoded);
+    minTime = IntStream.range(0, getCount()).mapToLong(this::getMinTime).min().orElse(0);
+  }
+
+  int getCount() {
+    return entries.limit() / ENTRY_BYTES;
+  }
+
+  /** Returns the index of the first entry at or after {@code slot}, or the number of entries. */
+  int findCeiling(int slot) {
+    int low = 0;
+    for (int high = getCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getSlot(middle) < slot) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  int getSlot(int index) {
+    return entries.getChar(index * ENTRY_BYTES);
+  }
+
+  long getMinTime() {
+    return minTime;
+  }
+
+  long getMinTime(int index) {
+    return entries.getLong(index * ENTRY_BYTES + MIN_TIME_OFFSET);
+  }
+
+  long getMaxTime(int index) {
+    return entries.getLong(index * ENTRY_BYTES + MAX_TIME_OFFSET);
+  }
+
+  /** Returns the size before the compression of blocks. */
+  double getRowBytes(int index) {
+    return entries.getFloat(index * ENTRY_BYTES + SIZE_OFFSET);
+  }
+}

@@ -1,0 +1,2 @@
+/** Keeps the rows of archived runs in immutable, sorted, compressed files. */
+package dev.mailrun.storage.archive;

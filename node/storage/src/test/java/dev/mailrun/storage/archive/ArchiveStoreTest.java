@@ -1,0 +1,539 @@
+package dev.mailrun.storage.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.engine.store.ArchiveExpiry;
+import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.RowScan;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.disk.MemoryDisk;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ArchiveStoreTest {
+  private static final ArchiveSettings SMALL = new ArchiveSettings(4_096, 256, 4);
+  private static final int SLOT_COUNT = 8;
+  private static final byte[] END_KEY = Slots.encodeKeyPrefix(Slots.COUNT);
+  private static final byte[] POSITION_KEY = {0, 0, 0, 1};
+  private static final HexFormat HEX = HexFormat.of();
+
+  private record Key(Table table, String hex) implements Comparable<Key> {
+    byte[] toBytes() {
+      return HEX.parseHex(hex);
+    }
+
+    int getSlot() {
+      return HexFormat.fromHexDigits(hex, 0, 4);
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      return table == other.table ? hex.compareTo(other.hex) : table.compareTo(other.table);
+    }
+  }
+
+  private SplittableRandom random = new SplittableRandom(1);
+  private MemoryDisk disk = new MemoryDisk();
+  private MemoryStateStore inner = new MemoryStateStore();
+  private ArchiveStore store = new ArchiveStore(inner, disk, SMALL, random);
+  private NavigableMap<Key, String> expectedRows = new TreeMap<>();
+  private long time = 1_000;
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void readsMatchAModelThroughCrashesAtAnyDiskOperation() {
+    int failureCount = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      random = new SplittableRandom(seed);
+      disk = new MemoryDisk();
+      inner = new MemoryStateStore();
+      expectedRows = new TreeMap<>();
+      reopenStore(drawSettings());
+      for (int round = 0; round < 12; round++) {
+        failureCount += changeUntilCrash() ? 1 : 0;
+      }
+    }
+    assertThat(failureCount).isGreaterThan(200);
+  }
+
+  /** Returns whether a disk operation failed. */
+  private boolean changeUntilCrash() {
+    List<NavigableMap<Key, String>> versions = new ArrayList<>();
+    writePosition(new WriteBatch(), versions);
+    store.flush();
+    disk.failAfter(random.nextInt(120));
+    int flushedPosition = 0;
+    boolean hasFailed = false;
+    try {
+      for (int step = 0; step < 60; step++) {
+        if (changeStore(versions)) {
+          flushedPosition = versions.size() - 1;
+        }
+      }
+    } catch (UncheckedIOException e) {
+      hasFailed = true;
+    }
+    inner = inner.copyAfterCrash(random);
+    if (random.nextBoolean()) {
+      disk.losePower(random);
+    } else {
+      disk.killProcess();
+    }
+    reopenStore(drawSettings());
+    int position = ByteBuffer.wrap(store.get(Table.REPLICAS, POSITION_KEY)).getInt();
+    assertThat(position).isGreaterThanOrEqualTo(flushedPosition);
+    // A deletion of slots cannot carry a position.
+    expectedRows = readRows(store);
+    assertThat(expectedRows)
+        .isIn(versions.subList(position, Math.min(position + 2, versions.size())));
+    return hasFailed;
+  }
+
+  /** Returns whether it has flushed. */
+  private boolean changeStore(List<NavigableMap<Key, String>> versions) {
+    int choice = random.nextInt(20);
+    if (choice < 4) {
+      store.flush();
+      return true;
+    }
+    if (choice == 4) {
+      SlotRange slots = drawSlots();
+      expectedRows.keySet().removeIf(key -> slots.contains(key.getSlot()));
+      versions.add(new TreeMap<>(expectedRows));
+      store.deleteSlots(slots);
+      writePosition(new WriteBatch(), versions);
+    } else if (choice < 8) {
+      assertReadsMatch(store, expectedRows);
+    } else {
+      writePosition(drawBatch(), versions);
+    }
+    return false;
+  }
+
+  private void writePosition(WriteBatch batch, List<NavigableMap<Key, String>> versions) {
+    batch.put(Table.REPLICAS, POSITION_KEY, ByteBuffer.allocate(4).putInt(versions.size()).array());
+    versions.add(new TreeMap<>(expectedRows));
+    store.write(batch);
+  }
+
+  @Test
+  void snapshotKeepsItsRowsAndFilesThroughMergesExpiryAndDeletion() {
+    writeBatches(100);
+    var pinnedRows = new TreeMap<>(expectedRows);
+    try (StateStore.Snapshot snapshot = store.openSnapshot()) {
+      writeBatches(100);
+      store.deleteSlots(SlotRange.ALL);
+      store.flush();
+      assertThat(store.getFileCount()).isZero();
+
+      assertReadsMatch(snapshot, pinnedRows);
+      assertThat(listFiles()).isNotEmpty();
+    }
+    flushUntilIdle();
+
+    assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void scanOfOneStoreFillsAnother() {
+    writeBatches(200);
+    var slots = new SlotRange(2, 6);
+    var batch = new WriteBatch();
+    try (StateStore.Snapshot snapshot = store.openSnapshot()) {
+      RowScan scan = snapshot.scanRows(List.of(Table.values()), slots);
+      for (var row = scan.readRow(); row != null; row = scan.readRow()) {
+        batch.add(row);
+      }
+    }
+    expectedRows.keySet().removeIf(key -> !slots.contains(key.getSlot()));
+
+    try (var copy = new ArchiveStore(new MemoryStateStore(), new MemoryDisk(), SMALL, random)) {
+      copy.write(batch.markFromScan());
+
+      assertThat(expectedRows).isNotEmpty();
+      assertReadsMatch(copy, expectedRows);
+    }
+  }
+
+  @Test
+  void eachKindOfFileIsDeletedAtItsOwnHorizon() {
+    writeRuns(0, 500);
+    flushUntilIdle();
+    long lastTime = time;
+
+    expire(SlotRange.ALL, 0, lastTime);
+    flushUntilIdle();
+    assertThat(listFiles()).isNotEmpty().allMatch(name -> name.endsWith(".runs"));
+    assertReadsMatch(store, expectedRows);
+
+    expire(SlotRange.ALL, lastTime, lastTime);
+    flushUntilIdle();
+    assertThat(listFiles()).isEmpty();
+    assertThat(store.estimateSizeBytes(SlotRange.ALL)).isZero();
+  }
+
+  @Test
+  void partitionThatArchivesNothingMoreDoesNotKeepTheFilesOfOthers() {
+    writeRuns(0, SLOT_COUNT);
+    long idleTime = time;
+    for (int index = 1; index < 200; index++) {
+      writeRuns(index * SLOT_COUNT + 1, SLOT_COUNT - 1);
+    }
+    flushUntilIdle();
+
+    expire(new SlotRange(0, 1), idleTime, idleTime);
+    expire(new SlotRange(1, Slots.COUNT), time, time);
+    flushUntilIdle();
+
+    assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void spaceOfDeletedSlotsReturnsAndEstimatesFollowTheFiles() {
+    writeRuns(0, 4_000);
+    flushUntilIdle();
+    long fileBytes = sumFileBytes();
+    assertThat(store.estimateSizeBytes(SlotRange.ALL)).isBetween(fileBytes - 200, fileBytes);
+    assertThat(store.estimateSizeBytes(new SlotRange(0, 2)))
+        .isBetween(fileBytes / 5, fileBytes / 3);
+
+    store.deleteSlots(new SlotRange(2, SLOT_COUNT));
+    expectedRows.keySet().removeIf(key -> key.getSlot() >= 2);
+    flushUntilIdle();
+
+    assertThat(sumFileBytes()).isLessThan(fileBytes * 2 / 5);
+    assertReadsMatch(store, expectedRows);
+  }
+
+  @Test
+  void fileCountStaysBoundedWithoutFlushes() {
+    for (int index = 0; index < 400; index++) {
+      writeRuns(index * 50, 50);
+    }
+
+    assertThat(store.getFileCount()).isLessThan(200);
+    flushUntilIdle();
+    assertThat(listFiles()).filteredOn(name -> name.endsWith(".runs")).hasSizeLessThan(40);
+  }
+
+  @Test
+  void filtersRuleOutNearlyAllAbsentRunsWithoutARead() {
+    writeRuns(0, 5_000);
+    flushUntilIdle();
+
+    long readCount =
+        IntStream.range(5_000, 15_000)
+            .filter(index -> store.getIfCached(Table.ARCHIVED_RUNS, createRunKey(index)) != null)
+            .count();
+
+    assertThat(readCount).isLessThan(500);
+    assertThat(store.getIfCached(Table.ARCHIVED_RUNS, createRunKey(7)))
+        .isSameAs(StateStore.UNCACHED);
+  }
+
+  @Test
+  void everyDamagedByteIsDetectedBeforeItIsUsed() {
+    writeRuns(0, 24);
+    flushUntilIdle();
+    for (String name : listFiles()) {
+      String path = ArchiveStore.DIRECTORY + "/" + name;
+      for (long offset = 0; offset < getSize(path); offset++) {
+        MemoryDisk flipped = disk.copyFiles();
+        flipped.flipBit(path, offset, (int) (offset % Byte.SIZE));
+        assertCorruptionIsDetected(flipped);
+        MemoryDisk truncated = disk.copyFiles();
+        truncated.truncate(path, offset);
+        assertCorruptionIsDetected(truncated);
+      }
+      MemoryDisk incomplete = disk.copyFiles();
+      incomplete.delete(path);
+      assertCorruptionIsDetected(incomplete);
+    }
+    assertThat(listFiles()).hasSize(2);
+  }
+
+  private void assertCorruptionIsDetected(MemoryDisk damaged) {
+    assertThatThrownBy(
+            () -> {
+              try (var copy = new ArchiveStore(inner.copyFlushed(), damaged, SMALL, random)) {
+                assertReadsMatch(copy, expectedRows);
+              }
+            })
+        .isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void fullDiskLosesNothingAndExpiryFreesIt() {
+    writeRuns(0, 2_000);
+    flushUntilIdle();
+    disk.setCapacityBytes(sumFileBytes());
+
+    for (int index = 0; index < 20; index++) {
+      writeRuns(2_000 + 10 * index, 10);
+      store.flush();
+    }
+    inner = inner.copyFlushed();
+    disk.losePower(random);
+    reopenStore(SMALL);
+    assertReadsMatch(store, expectedRows);
+
+    expire(SlotRange.ALL, time - 500, time - 500);
+    flushUntilIdle();
+    assertThat(disk.getFreeBytes()).isPositive();
+    assertReadsMatch(store, expectedRows);
+  }
+
+  @Test
+  void storeWithoutArchivedRunsHasNothingThatAnEarlierReleaseLacks() {
+    var batch = new WriteBatch();
+    batch.put(Table.RUNS, createRunKey(1), new byte[] {8, 1});
+    store.write(batch);
+    store.deleteSlots(new SlotRange(4, 8));
+    flushUntilIdle();
+
+    assertThat(disk.exists(ArchiveStore.DIRECTORY)).isFalse();
+    try (var cursor = inner.openCursor(Table.REPLICAS, HEX.parseHex("ff".repeat(16)))) {
+      assertThat(cursor.seek(new byte[0])).isFalse();
+    }
+  }
+
+  @Test
+  void snapshotFindsEachRunInExactlyOneTableWhileRunsAreArchived() {
+    int runCount = 3_000;
+    var open = new WriteBatch();
+    IntStream.range(0, runCount)
+        .forEach(index -> open.put(Table.RUNS, createRunKey(index), new byte[] {8}));
+    store.write(open);
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 0; index < runCount; index++) {
+                var batch = new WriteBatch();
+                batch.delete(Table.RUNS, createRunKey(index));
+                batch.put(
+                    Table.ARCHIVED_RUNS,
+                    createRunKey(index),
+                    ArchiveRows.encodeValue(1, new byte[40]));
+                store.write(batch);
+              }
+            },
+            Thread.ofPlatform()::start);
+    CompletableFuture<Void> flusher =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!writer.isDone()) {
+                store.flush();
+              }
+            },
+            Thread.ofPlatform()::start);
+
+    do {
+      try (StateStore.Snapshot snapshot = store.openSnapshot()) {
+        assertThat(countRows(snapshot, Table.RUNS) + countRows(snapshot, Table.ARCHIVED_RUNS))
+            .isEqualTo(runCount);
+      }
+    } while (!flusher.isDone());
+    writer.join();
+    flusher.join();
+  }
+
+  private ArchiveSettings drawSettings() {
+    return new ArchiveSettings(
+        64 << random.nextInt(8), 1 << random.nextInt(12), random.nextInt(2, 6));
+  }
+
+  private void reopenStore(ArchiveSettings settings) {
+    store.close();
+    store = new ArchiveStore(inner, disk, settings, random);
+  }
+
+  private SlotRange drawSlots() {
+    int firstSlot = random.nextInt(SLOT_COUNT);
+    return new SlotRange(firstSlot, random.nextInt(firstSlot, SLOT_COUNT) + 1);
+  }
+
+  private WriteBatch drawBatch() {
+    var batch = new WriteBatch();
+    for (int count = random.nextInt(8); count > 0; count--) {
+      Key key = drawKey();
+      if (random.nextInt(6) == 0) {
+        batch.put(key.table(), key.toBytes(), ArchiveRows.encodeTombstone(++time));
+        expectedRows.remove(key);
+      } else {
+        byte[] body = new byte[random.nextInt(10) == 0 ? 3_000 : random.nextInt(60)];
+        Arrays.fill(body, (byte) random.nextInt());
+        putRow(batch, key, body);
+      }
+    }
+    if (random.nextInt(5) == 0) {
+      addExpiry(batch, drawSlots(), time - random.nextInt(400), time - random.nextInt(100));
+    }
+    return batch;
+  }
+
+  /** The keys of all tables have the form of those with a label. */
+  private Key drawKey() {
+    return new Key(
+        ArchiveRows.TABLES.get(random.nextInt(ArchiveRows.TABLES.size())),
+        "%04x0001%02x%02x"
+            .formatted(random.nextInt(SLOT_COUNT), 85 * random.nextInt(4), random.nextInt(3)));
+  }
+
+  private void putRow(WriteBatch batch, Key key, byte[] body) {
+    byte[] value = ArchiveRows.encodeValue(++time, body);
+    batch.put(key.table(), key.toBytes(), value);
+    expectedRows.put(key, HEX.formatHex(value));
+  }
+
+  private void addExpiry(WriteBatch batch, SlotRange slots, long runHorizon, long historyHorizon) {
+    var expiry = new ArchiveExpiry(slots, runHorizon, historyHorizon);
+    expiry.addTo(batch);
+    expectedRows
+        .entrySet()
+        .removeIf(
+            row ->
+                slots.contains(row.getKey().getSlot())
+                    && HexFormat.fromHexDigitsToLong(row.getValue(), 2, 18)
+                        <= expiry.getHorizon(row.getKey().table()));
+  }
+
+  private void expire(SlotRange slots, long runHorizon, long historyHorizon) {
+    var batch = new WriteBatch();
+    addExpiry(batch, slots, runHorizon, historyHorizon);
+    store.write(batch);
+  }
+
+  private void writeBatches(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      store.write(drawBatch());
+      if (index % 5 == 0) {
+        store.flush();
+      }
+    }
+  }
+
+  private void writeRuns(int firstIndex, int runCount) {
+    var batch = new WriteBatch();
+    for (int index = firstIndex; index < firstIndex + runCount; index++) {
+      for (Table table : List.of(Table.ARCHIVED_RUNS, Table.ARCHIVED_HISTORIES)) {
+        byte[] body = new byte[40];
+        random.nextBytes(body);
+        putRow(batch, new Key(table, HEX.formatHex(createRunKey(index))), body);
+      }
+      if (index % 50 == 49) {
+        store.write(batch);
+        batch = new WriteBatch();
+      }
+    }
+    store.write(batch);
+  }
+
+  private static byte[] createRunKey(int index) {
+    byte[] runId = ("run-" + index).getBytes(UTF_8);
+    return ByteBuffer.allocate(2 + runId.length)
+        .putShort((short) (index % SLOT_COUNT))
+        .put(runId)
+        .array();
+  }
+
+  private void flushUntilIdle() {
+    int flushCount = 0;
+    do {
+      store.flush();
+      assertThat(++flushCount).isLessThan(10_000);
+    } while (store.canFlushFreeSpace());
+  }
+
+  private List<String> listFiles() {
+    return disk.list(ArchiveStore.DIRECTORY);
+  }
+
+  private long sumFileBytes() {
+    return listFiles().stream().mapToLong(n -> getSize(ArchiveStore.DIRECTORY + "/" + n)).sum();
+  }
+
+  private long getSize(String path) {
+    try (Disk.OpenFile file = disk.open(path)) {
+      return file.getSize();
+    }
+  }
+
+  private void assertReadsMatch(KeyValueReader reader, NavigableMap<Key, String> rows) {
+    assertThat(readRows(reader)).isEqualTo(rows);
+    for (Key key : rows.keySet()) {
+      assertThat(formatValue(reader.get(key.table(), key.toBytes()))).isEqualTo(rows.get(key));
+    }
+    for (Table table : ArchiveRows.TABLES) {
+      try (var cursor = reader.openCursor(table, END_KEY)) {
+        for (int count = 0; count < 10; count++) {
+          var key = new Key(table, drawKey().hex());
+          assertThat(formatValue(reader.get(table, key.toBytes()))).isEqualTo(rows.get(key));
+          Key ceiling = rows.subMap(key, true, new Key(table, "ff"), false).ceilingKey(key);
+          String prefix = random.nextBoolean() ? "" : key.hex().substring(0, 10);
+          boolean found =
+              prefix.isEmpty()
+                  ? cursor.seek(key.toBytes())
+                  : cursor.seekInPrefix(key.toBytes(), prefix.length() / 2);
+          assertThat(found ? HEX.formatHex(cursor.getKey()) : null)
+              .isEqualTo(
+                  ceiling != null && ceiling.hex().startsWith(prefix) ? ceiling.hex() : null);
+        }
+      }
+    }
+  }
+
+  private static String formatValue(byte[] value) {
+    return value == null ? null : HEX.formatHex(value);
+  }
+
+  private static NavigableMap<Key, String> readRows(KeyValueReader reader) {
+    NavigableMap<Key, String> rows = new TreeMap<>();
+    for (Table table : ArchiveRows.TABLES) {
+      try (var cursor = reader.openCursor(table, END_KEY)) {
+        for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
+          var key = new Key(table, HEX.formatHex(cursor.getKey()));
+          Map.Entry<Key, String> previous = rows.lastEntry();
+          assertThat(previous == null || previous.getKey().compareTo(key) < 0).isTrue();
+          rows.put(key, HEX.formatHex(cursor.getValue()));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static int countRows(KeyValueReader reader, Table table) {
+    int rowCount = 0;
+    try (var cursor = reader.openCursor(table, END_KEY)) {
+      for (boolean found = cursor.seek(new byte[0]); found; found = cursor.next()) {
+        rowCount++;
+      }
+    }
+    return rowCount;
+  }
+}
