@@ -226,7 +226,7 @@ public final class Node {
                     loop,
                     network,
                     () -> bridge.accept(clientService::createSession),
-                    FrameBatcher.createAdaptive(loop),
+                    FrameBatcher.attachTo(forwardingTurns.createSibling(loop)),
                     random),
             loop);
     Consumer<ClusterMap> mapListener =

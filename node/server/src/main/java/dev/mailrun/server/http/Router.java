@@ -25,9 +25,7 @@ final class Router {
     Route route = findRoute(request.method(), target.segments());
     var exchange = new Exchange(route, target, request.headers(), responder);
     accessControl.checkAccess(exchange);
-    if (!target.parameters().isEmpty()) {
-      route.checkQueryParameters(target.parameters().keySet());
-    }
+    route.checkQueryParameters(target.parameters().keySet());
     route.admission().accept(exchange);
     return exchange;
   }
