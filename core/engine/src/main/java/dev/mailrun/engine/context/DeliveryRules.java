@@ -48,7 +48,7 @@ public interface DeliveryRules {
   void onRunDeleted(Run run);
 
   /** Records that archived runs have expired, which have answered no stamp above {@code stamp}. */
-  default void onRunsExpired(long stamp) {}
+  void onRunsExpired(long stamp);
 
   /** Returns the first stamp of a message that is committed now. */
   long createStamp(LogContext context);

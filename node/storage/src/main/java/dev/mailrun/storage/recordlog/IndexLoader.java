@@ -35,7 +35,6 @@ final class IndexLoader {
   private final ByteBuffer summaryBuffer;
 
   private final int[] bytesByShard = new int[LogKeys.SHARD_COUNT];
-  private long closedRunEntryBytes;
 
   private IndexLoader(
       RecordIndex index, List<Object> groupLocks, Collection<RecordSegment> segments) {
@@ -75,7 +74,7 @@ final class IndexLoader {
     }
     index.reserveTables(totalBytesByShard);
     runInParallel(loaders, IndexLoader::loadEntries);
-    index.finishLoading(loaders.stream().mapToLong(loader -> loader.closedRunEntryBytes).sum());
+    index.finishLoading();
   }
 
   /** Waits for all loaders even if one fails, because the caller then frees the index. */
@@ -103,7 +102,6 @@ final class IndexLoader {
           (entries, offset) -> {
             RecordEntry entry = readEntry(entries, offset);
             segment.countEntry(entry, 1);
-            closedRunEntryBytes += entry.isClosed() ? ShardIndex.computeEntryBytes(entry) : 0;
             bufferEntry(entries, offset);
           });
     }

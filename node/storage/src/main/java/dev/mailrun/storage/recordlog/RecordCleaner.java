@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Empties sealed segments, to bound the log's garbage and the index's memory. It rewrites their
- * live records, or moves them to the ordered store if the index has too many of their kind. One
- * thread uses it at a time.
+ * live records, or moves them to the ordered store if the index is nearly full. One thread uses it
+ * at a time.
  */
 final class RecordCleaner {
   /** The garbage that is allowed, as a fraction of the live data of the whole store. */
@@ -22,10 +22,7 @@ final class RecordCleaner {
   private static final double MIN_LOG_GARBAGE_RATIO = 0.15;
   private static final double MAX_LOG_GARBAGE_RATIO = 3;
 
-  /** Closed runs may take one part in this many of the index. */
-  private static final int CLOSED_RUN_DIVISOR = 4;
-
-  /** Open runs are evicted above this fraction of a limit, which leaves room for active ones. */
+  /** Records are evicted above this fraction of a limit, which leaves room for active ones. */
   private static final double EVICTION_THRESHOLD = 0.9;
 
   /** A disk read counts like copying this part of a segment. */
@@ -86,7 +83,7 @@ final class RecordCleaner {
     if (!segment.isLive(entry)) {
       return;
     }
-    if ((entry.isClosed() && hasExcessClosedRuns()) || isEvictionDue()) {
+    if (isEvictionDue()) {
       log.keyCodec.unpackEntry(entry, value, log.getOrderedBatch());
       log.removeRecord(entry);
     } else {
@@ -124,9 +121,6 @@ final class RecordCleaner {
     if (hasExcessGarbage()) {
       return this::computeBenefitPerCost;
     }
-    if (hasExcessClosedRuns()) {
-      return segment -> segment.hasClosedRuns() ? getAge(segment) : 0;
-    }
     return isEvictionDue() ? this::getAge : null;
   }
 
@@ -144,10 +138,6 @@ final class RecordCleaner {
     return Math.max(
         (double) log.index.getEntryBytes() / (double) settings.getMaxEntryBytes(),
         (double) log.manifest.getSegments().size() / settings.maxSegmentCount());
-  }
-
-  private boolean hasExcessClosedRuns() {
-    return log.index.getClosedRunEntryBytes() > settings.getMaxEntryBytes() / CLOSED_RUN_DIVISOR;
   }
 
   private boolean isEvictionDue() {

@@ -1,6 +1,5 @@
 package dev.mailrun.storage.recordlog;
 
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.storage.disk.Checksums;
 import java.nio.ByteBuffer;
 
@@ -98,10 +97,5 @@ record RecordEntry(byte[] key, int segmentId, long location, long listingKey, lo
 
   int getOrdinal() {
     return (int) (location >>> SIZE_BITS) & MAX_ORDINAL;
-  }
-
-  /** Returns whether the run awaits a purge. That only selects where its record is stored. */
-  boolean isClosed() {
-    return IndexKeyCodec.isKeyOf(Table.RETENTION, dueKey);
   }
 }

@@ -47,7 +47,6 @@ final class RecordIndex implements AutoCloseable {
   private int touchedByteSum;
 
   private long entryBytes;
-  private long closedRunEntryBytes;
 
   RecordIndex(int hashSeed) {
     this.hashSeed = hashSeed;
@@ -119,8 +118,7 @@ final class RecordIndex implements AutoCloseable {
   }
 
   /** Follows the last {@link #loadEntry}. */
-  void finishLoading(long closedRunEntryBytes) {
-    this.closedRunEntryBytes = closedRunEntryBytes;
+  void finishLoading() {
     for (int shard : listUsedShards(SlotRange.ALL)) {
       storedBytesBySlot.addAndGet(
           shard % Slots.COUNT, requireNonNull(tables.get(shard)).getStoredBytes());
@@ -149,10 +147,6 @@ final class RecordIndex implements AutoCloseable {
   int getEntryBytes(int shard) {
     ShardIndex table = tables.get(shard);
     return table == null ? 0 : table.getEntryBytes();
-  }
-
-  long getClosedRunEntryBytes() {
-    return closedRunEntryBytes;
   }
 
   /** Returns the size of the records of {@code slots} in the log. */
@@ -200,12 +194,10 @@ final class RecordIndex implements AutoCloseable {
 
   private void countEntry(@Nullable RecordEntry entry, long sign) {
     if (entry != null) {
-      long addedBytes = sign * ShardIndex.computeEntryBytes(entry);
       int slot = LogKeys.decodeShard(entry.key()) % Slots.COUNT;
       storedBytesBySlot.setOpaque(
           slot, storedBytesBySlot.getPlain(slot) + sign * entry.getStoredBytes());
-      entryBytes += addedBytes;
-      closedRunEntryBytes += entry.isClosed() ? addedBytes : 0;
+      entryBytes += sign * ShardIndex.computeEntryBytes(entry);
     }
   }
 

@@ -23,10 +23,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the records of open and recently closed runs, and large items, in an append-only log under
- * a hash index, and everything else in an ordered store. A run's entry in that index also holds its
- * rows of LISTING and of TIMERS or RETENTION, so most changes of a run do not reach the ordered
- * store.
+ * Keeps the records of runs, and large items, in an append-only log under a hash index, and
+ * everything else in an ordered store. A run's entry in that index also holds its rows of LISTING
+ * and of TIMERS or RETENTION, so most changes of a run do not reach the ordered store.
  *
  * <p><b>Recovery.</b> The ordered store recovers a prefix of its writes, and may make a write
  * durable at any time. That prefix alone decides what this store holds:

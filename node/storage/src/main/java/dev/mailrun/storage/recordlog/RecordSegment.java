@@ -32,7 +32,6 @@ final class RecordSegment {
   private int dataChecksum;
 
   private int liveBytes;
-  private int closedRunCount;
 
   RecordSegment(int id, SegmentFile file) {
     this.id = id;
@@ -139,10 +138,6 @@ final class RecordSegment {
     return liveBytes;
   }
 
-  boolean hasClosedRuns() {
-    return closedRunCount > 0;
-  }
-
   private void addScannedRecord(RecordEntry entry, int checksum) {
     ByteBuffer encodedEntry = ByteBuffer.allocate(entry.getEncodedBytes());
     entry.writeTo(encodedEntry, 0);
@@ -159,7 +154,6 @@ final class RecordSegment {
   /** Adds a live entry to the totals, or subtracts it if {@code sign} is -1. */
   void countEntry(RecordEntry entry, int sign) {
     liveBytes += sign * (entry.getStoredBytes() + entry.getEncodedBytes());
-    closedRunCount += entry.isClosed() ? sign : 0;
   }
 
   private ByteBuffer readSummary(ByteBuffer buffer) {

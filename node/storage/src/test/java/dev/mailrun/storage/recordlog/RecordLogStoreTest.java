@@ -30,7 +30,6 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -239,24 +238,6 @@ class RecordLogStoreTest extends StateStoreContract {
     store.write(batch);
     assertThat(readRows(openStore())).hasSize(3);
     assertThat(readRows(ordered)).isEmpty();
-  }
-
-  @Test
-  void closedRunsBeyondTheirShareOfTheIndexMoveToTheOrderedStore() {
-    StateStore store = openStore(createSettings(40_000));
-    for (int key = 0; key < 2100; key++) {
-      putRun(store, key, 1);
-      if (key >= 100) {
-        var batch = new WriteBatch();
-        batch.put(Table.RETENTION, createIndexKey(Table.RETENTION, key, 9), new byte[0]);
-        batch.put(Table.RUNS, encodeKey(key), encodeValue(2));
-        store.write(batch);
-      }
-    }
-    IntPredicate isMoved = key -> ordered.get(Table.RUNS, encodeKey(key)) != null;
-    assertThat(IntStream.range(0, 100).filter(isMoved)).isEmpty();
-    assertThat(IntStream.range(100, 2100).filter(isMoved).count()).isGreaterThan(1800);
-    assertThat(readRows(store)).hasSize(4100);
   }
 
   @Test
