@@ -156,11 +156,15 @@ public final class BlockGroups {
         || getEntryCount() - group.getFirstPosition() >= limits.getMaxEntryCount();
   }
 
-  /** Discards all groups, which then await {@link #removeDiscarded}. */
-  public void discardAll() {
+  public void closeOpenGroup() {
     if (record.hasOpenGroup()) {
       closeGroup(record.getOpenGroup().toBuilder());
     }
+  }
+
+  /** Discards all groups, which then await {@link #removeDiscarded}. */
+  public void discardAll() {
+    closeOpenGroup();
     if (record.hasSealed()) {
       record
           .getSealedBuilder()

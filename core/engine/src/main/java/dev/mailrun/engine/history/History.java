@@ -197,6 +197,11 @@ public final class History {
     groups.extendOpenGroup(sealed);
   }
 
+  /** Moves the newest blocks out of the record, although their group is not full. */
+  public void closeOpenGroup() {
+    groups.closeOpenGroup();
+  }
+
   /** Moves spilled entries into the record while they fit, so that later ones are inline again. */
   public void inlineSpilledEntries() {
     while (entries.inlineFirstSpilled()) {}

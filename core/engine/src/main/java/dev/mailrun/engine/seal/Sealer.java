@@ -82,10 +82,20 @@ public final class Sealer {
     if (context.rules().usesJoinedFormat() && run.record.hasSealed()) {
       run.record.setFormatVersion(RecordCodec.JOINED_FORMAT);
     }
-    if (isBacklogDue) {
-      run.events.unpaged.extendBacklog();
-    }
     moveDueItems(run, false);
+    if (isBacklogDue) {
+      moveBacklog(run);
+    }
+  }
+
+  private static void moveBacklog(Run run) {
+    if (!run.record.hasBacklog()) {
+      // No commit may come to complete the block and the group, which each send would rewrite.
+      sealBlock(run, loadEntries(run, false));
+      run.history.closeOpenGroup();
+      moveDueItems(run, false);
+    }
+    run.events.unpaged.extendBacklog();
   }
 
   /**

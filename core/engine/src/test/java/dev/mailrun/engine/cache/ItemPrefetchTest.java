@@ -285,8 +285,9 @@ class ItemPrefetchTest {
   private void sendAndReadBatches() {
     for (int index = 1; index <= LONG_RUN_EVENT_COUNT; index++) {
       run.send("a", "r" + index);
-      if (index % 10 == 0) {
-        run.openWait(createWait("a").setMaxEvents(10));
+      // The record cannot hold such an outcome, so no command seals it.
+      if (index % EVENT_COUNT == 0) {
+        run.openWait(createWait("a").setMaxEvents(EVENT_COUNT));
       }
     }
   }

@@ -35,9 +35,10 @@ class BacklogTest {
   private final TestRun run = partition.startRun("run");
   private int prefetchCount;
 
-  @Test
-  void sendToABacklogOfAnyLengthWritesNoMoreThanOneThatIsRead() {
-    TestRun reader = partition.startRun("reader");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendToABacklogOfAnyLengthWritesNoMoreThanOneThatIsRead(boolean hasHistory) {
+    TestRun reader = hasHistory ? run : partition.startRun("reader");
     reader.openWait(createWait("scan"));
     long readerBytes = 0;
     for (int sequence = 1; sequence <= WINDOW_EVENT_COUNT; sequence++) {
@@ -46,7 +47,7 @@ class BacklogTest {
       readerBytes += partition.writeCheckpoint().getSizeBytes();
     }
 
-    for (int first = 1; first < 2_000; first += WINDOW_EVENT_COUNT) {
+    for (int first = WINDOW_EVENT_COUNT + 1; first < 2_000; first += WINDOW_EVENT_COUNT) {
       long backlogBytes = 0;
       for (int sequence = first; sequence < first + WINDOW_EVENT_COUNT; sequence++) {
         partition.now += 60_000;
