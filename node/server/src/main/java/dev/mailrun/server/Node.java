@@ -226,7 +226,7 @@ public final class Node {
                     loop,
                     network,
                     () -> bridge.accept(clientService::createSession),
-                    FrameBatcher.attachTo(forwardingTurns.createSibling(loop)),
+                    FrameBatcher.createAdaptive(loop),
                     random),
             loop);
     Consumer<ClusterMap> mapListener =

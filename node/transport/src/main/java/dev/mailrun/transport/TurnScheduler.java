@@ -37,17 +37,12 @@ public final class TurnScheduler {
     SEND
   }
 
-  /** What siblings share. One that reads it during a change only shifts a single turn. */
-  private static final class Periods {
-    volatile long lingerNanos;
-    volatile boolean aligned;
-    volatile long originNanos;
-  }
-
   private final EventLoop loop;
   private final Map<Phase, List<Runnable>> stages = new EnumMap<>(Phase.class);
   private final Queue<Runnable> awaitedProposals = new ArrayDeque<>();
-  private final Periods periods;
+  private long lingerNanos;
+  private boolean aligned;
+  private long originNanos;
   private long lastTurnNanos;
   private EventLoop.@Nullable ScheduledTask lingerTimer;
   private boolean turnDue;
@@ -56,21 +51,8 @@ public final class TurnScheduler {
   private int awaitedTurnCount;
 
   public TurnScheduler(EventLoop loop) {
-    this(loop, new Periods());
-  }
-
-  private TurnScheduler(EventLoop loop, Periods periods) {
     this.loop = loop;
-    this.periods = periods;
     this.lastTurnNanos = loop.getNanoTime();
-  }
-
-  /**
-   * Creates a scheduler that is confined to {@code otherLoop}, and whose linger and alignment are
-   * always those of this one. The loops must have the same clock. Any thread may call it.
-   */
-  public TurnScheduler createSibling(EventLoop otherLoop) {
-    return new TurnScheduler(otherLoop, periods);
   }
 
   /** Adds a stage that runs in every turn with {@code phase}. It must be cheap without work. */
@@ -79,13 +61,13 @@ public final class TurnScheduler {
   }
 
   public void setLingerNanos(long lingerNanos) {
-    periods.lingerNanos = lingerNanos;
+    this.lingerNanos = lingerNanos;
   }
 
   /** Counts linger periods from {@code originNanos}, instead of from the previous turn. */
   public void alignPeriods(long originNanos) {
-    periods.originNanos = originNanos;
-    periods.aligned = true;
+    this.aligned = true;
+    this.originNanos = originNanos;
   }
 
   /** Ensures that another turn starts after this call. */
@@ -93,8 +75,7 @@ public final class TurnScheduler {
     if (turnDue || lingerTimer != null) {
       return;
     }
-    long lingerNanos = periods.lingerNanos;
-    long delayNanos = lingerNanos == 0 ? 0 : getPeriodEndNanos(lingerNanos) - loop.getNanoTime();
+    long delayNanos = lingerNanos == 0 ? 0 : getPeriodEndNanos() - loop.getNanoTime();
     if (delayNanos > 0) {
       lingerTimer = loop.schedule(delayNanos, this::runTurn);
     } else {
@@ -145,9 +126,8 @@ public final class TurnScheduler {
     return count;
   }
 
-  private long getPeriodEndNanos(long lingerNanos) {
-    long offsetNanos =
-        periods.aligned ? Math.floorMod(lastTurnNanos - periods.originNanos, lingerNanos) : 0;
+  private long getPeriodEndNanos() {
+    long offsetNanos = aligned ? Math.floorMod(lastTurnNanos - originNanos, lingerNanos) : 0;
     return lastTurnNanos - offsetNanos + lingerNanos;
   }
 

@@ -59,25 +59,6 @@ class TurnSchedulerTest {
   }
 
   @Test
-  void aSiblingHasItsOwnTurnsInTheSamePeriods() {
-    var otherLoop = new ManualEventLoop();
-    TurnScheduler sibling = turns.createSibling(otherLoop);
-    List<Long> siblingTimes = new ArrayList<>();
-    sibling.addStage(Phase.SEND, () -> siblingTimes.add(otherLoop.getNanoTime()));
-
-    turns.alignPeriods(30);
-    sibling.requestTurn();
-    otherLoop.advance(40);
-    turns.setLingerNanos(50);
-    sibling.requestTurn();
-    otherLoop.advance(1_000);
-    loop.advance(1_000);
-
-    assertThat(siblingTimes).containsExactly(30L, 80L);
-    assertThat(stageRuns).isEmpty();
-  }
-
-  @Test
   void withoutALingerTheTurnReplacesThePartialTurn() {
     turns.setLingerNanos(0);
 
