@@ -17,7 +17,6 @@ import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -30,8 +29,6 @@ final class ClusterSession implements RequestSession {
   private final NettyEventLoop loop;
   private final ClusterClient cluster;
   private final SubmissionQueue submissions;
-  private final OpenLoopDetector detector;
-  private final AtomicInteger blockedCallerCount = new AtomicInteger();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
   ClusterSession(ConnectionOptions options) {
@@ -40,12 +37,9 @@ final class ClusterSession implements RequestSession {
         new NettyEventLoop(
             "mailrun-client", failure -> logger.error("Failure on the I/O thread", failure));
     submissions = new SubmissionQueue(loop);
-    detector = new OpenLoopDetector(loop.getNanoTime());
     var context =
         new NodeConnection.Context(
-            loop,
-            new NettyNetwork(loop, sslContext, null),
-            FrameBatcher.createAdaptive(loop, this::isDeferrable));
+            loop, new NettyNetwork(loop, sslContext, null), FrameBatcher.createAdaptive(loop));
     cluster =
         new ClusterClient(
             context,
@@ -57,11 +51,7 @@ final class ClusterSession implements RequestSession {
   /** Calls {@code callback} once: on the I/O thread, or in this frame if the queue is full. */
   @Override
   public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
-    LongConsumer action =
-        callNanos -> {
-          detector.recordRequests(1);
-          cluster.submit(command, callNanos, timeoutNanos, callback);
-        };
+    LongConsumer action = callNanos -> cluster.submit(command, callNanos, timeoutNanos, callback);
     CommandResult refusal =
         command.hasSend()
             ? submissions.offerSend(command, action)
@@ -88,13 +78,8 @@ final class ClusterSession implements RequestSession {
       throw new IllegalStateException("A blocking call on the client's I/O thread would deadlock");
     }
     var result = new ArrayBlockingQueue<T>(1);
-    blockedCallerCount.incrementAndGet();
-    try {
-      request.accept(result::add);
-      return result.take();
-    } finally {
-      blockedCallerCount.decrementAndGet();
-    }
+    request.accept(result::add);
+    return result.take();
   }
 
   /** Ends the open reads, waits for the result of every command, then stops the I/O thread. */
@@ -106,10 +91,6 @@ final class ClusterSession implements RequestSession {
       drained.join();
       loop.close();
     }
-  }
-
-  private boolean isDeferrable() {
-    return detector.isOpenLoop(loop.getNanoTime()) && blockedCallerCount.get() == 0;
   }
 
   private void stopLoop() {

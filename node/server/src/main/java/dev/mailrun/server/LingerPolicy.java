@@ -12,13 +12,10 @@ import java.util.function.LongSupplier;
  * Spaces turns by the load. A turn costs packets, wake-ups and an fsync on each replica however
  * little it carries, so a busy node waits to share that cost and a quiet one does not.
  *
- * <p>While all clients mark their requests as deferrable, no caller is slowed by a linger, so a
- * quiet node lingers for even longer than a busy one.
- *
- * <p>The linger is that of full load, multiplied or divided by a power of two, and its periods
- * count from the epoch of cluster time. All leaders therefore propose at the same instants, and
- * their entries share a follower's fsyncs. Forwarded requests and clock rounds leave three eighths
- * of a period earlier, so that they and their answers reach a leader just before it proposes.
+ * <p>The linger is that of full load, divided by a power of two, and its periods count from the
+ * epoch of cluster time. All leaders therefore propose at the same instants, and their entries
+ * share a follower's fsyncs. Forwarded requests and clock rounds leave three eighths of a period
+ * earlier, so that they and their answers reach a leader just before it proposes.
  */
 final class LingerPolicy {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
@@ -32,11 +29,6 @@ final class LingerPolicy {
 
   /** From this rate, half a linger collects enough commands to share the cost of a turn. */
   private static final long HEAVY_COMMANDS_PER_SECOND = 28_000;
-
-  /** Below these rates, a deferrable load has four and two times the linger of full load. */
-  private static final long LONG_DEFERRAL_COMMANDS_PER_SECOND = 1_000;
-
-  private static final long SHORT_DEFERRAL_COMMANDS_PER_SECOND = 12_000;
 
   /**
    * Packets and completions within this fraction of the linger share a wake-up and a partial turn.
@@ -55,11 +47,6 @@ final class LingerPolicy {
   private long windowStartNanos;
   private long windowStartCount;
   private long epochNanos;
-  private long lingerNanos;
-  private long promptLingerNanos;
-  private boolean hasDeferrableRequest;
-  private boolean hasAwaitedRequest;
-  private boolean hasBusyRun;
 
   LingerPolicy(
       EventLoop loop,
@@ -77,16 +64,6 @@ final class LingerPolicy {
     this.windowStartNanos = loop.getNanoTime();
   }
 
-  /** Notes a client's frame with requests. A deferral ends as soon as a caller waits. */
-  void recordRequests(boolean deferrable) {
-    hasDeferrableRequest |= deferrable;
-    hasAwaitedRequest |= !deferrable;
-    if (!deferrable && lingerNanos > maxLingerNanos) {
-      setLinger(promptLingerNanos);
-      turns.expediteTurn();
-    }
-  }
-
   void update() {
     long elapsedNanos = loop.getNanoTime() - windowStartNanos;
     if (elapsedNanos < WINDOW_NANOS) {
@@ -96,33 +73,15 @@ final class LingerPolicy {
     windowStartNanos += elapsedNanos;
     windowStartCount += count;
     double commandsPerSecond = (double) count * 1e9 / (double) elapsedNanos;
-    hasBusyRun = turns.pollAwaitedTurnCount() >= MIN_AWAITED_TURNS;
-    promptLingerNanos = computeLingerNanos(commandsPerSecond);
-    forwardingTurns.setLingerNanos(promptLingerNanos);
-    setLinger(
-        hasDeferrableRequest && !hasAwaitedRequest
-            ? computeDeferralNanos(commandsPerSecond)
-            : promptLingerNanos);
-    hasDeferrableRequest = false;
-    hasAwaitedRequest = false;
+    boolean hasBusyRun = turns.pollAwaitedTurnCount() >= MIN_AWAITED_TURNS;
+    long lingerNanos = computeLingerNanos(commandsPerSecond);
+    turns.setLingerNanos(lingerNanos);
+    forwardingTurns.setLingerNanos(lingerNanos);
+    loop.setPollIntervalNanos(hasBusyRun ? 0 : lingerNanos / POLLS_PER_LINGER);
     if (lingerNanos > 0) {
       alignToClusterTime();
-      forwardingTurns.alignPeriods(epochNanos - promptLingerNanos * 3 / 8);
+      forwardingTurns.alignPeriods(epochNanos - lingerNanos * 3 / 8);
     }
-  }
-
-  private void setLinger(long newLingerNanos) {
-    lingerNanos = newLingerNanos;
-    turns.setLingerNanos(lingerNanos);
-    loop.setPollIntervalNanos(
-        hasBusyRun ? 0 : Math.min(lingerNanos, maxLingerNanos) / POLLS_PER_LINGER);
-  }
-
-  private long computeDeferralNanos(double commandsPerSecond) {
-    if (commandsPerSecond >= SHORT_DEFERRAL_COMMANDS_PER_SECOND) {
-      return promptLingerNanos;
-    }
-    return maxLingerNanos * (commandsPerSecond < LONG_DEFERRAL_COMMANDS_PER_SECOND ? 4 : 2);
   }
 
   private long computeLingerNanos(double commandsPerSecond) {

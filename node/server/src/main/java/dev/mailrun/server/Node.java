@@ -171,8 +171,6 @@ public final class Node {
             partitions::getCommandCount,
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
-    clientService.setRequestListener(lingerPolicy::recordRequests);
-    partitions.setBacklogListener(() -> lingerPolicy.recordRequests(/* deferrable= */ false));
     new IndexGauges(partitions).start();
     workerDiscovery.start();
     checkFreeDiskSpace();

@@ -20,12 +20,6 @@ class LingerPolicyTest {
   /** Returns the cluster times, in microseconds, of the turns in the second second of a load. */
   private static List<Long> listTurnTimes(
       long commandsPerSecond, long startMicros, boolean ofForwarding) {
-    return listTurnTimes(commandsPerSecond, startMicros, ofForwarding, 0);
-  }
-
-  /** Does the same for requests that are deferrable in the first {@code deferrableMillis}. */
-  private static List<Long> listTurnTimes(
-      long commandsPerSecond, long startMicros, boolean ofForwarding, long deferrableMillis) {
     var loop = new ManualEventLoop();
     var turns = new TurnScheduler(loop);
     var forwardingTurns = new TurnScheduler(loop);
@@ -49,7 +43,6 @@ class LingerPolicyTest {
         .addStage(
             TurnScheduler.Phase.PROPOSE, () -> times.add(startMicros + loop.getNanoTime() / 1_000));
     while (loop.getNanoTime() < 2_000_000_000) {
-      policy.recordRequests(loop.getNanoTime() < deferrableMillis * 1_000_000);
       turns.requestTurn();
       forwardingTurns.requestTurn();
       loop.advance(REQUEST_INTERVAL_NANOS);
@@ -61,20 +54,6 @@ class LingerPolicyTest {
   @CsvSource({"900, 10000", "1100, 500", "3000, 250", "20000, 125", "50000, 250"})
   void theLingerFollowsTheCommandRate(long commandsPerSecond, int expectedTurnCount) {
     assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false)).hasSize(expectedTurnCount);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"500, 31", "2000, 62", "9000, 62", "20000, 125", "50000, 250"})
-  void deferrableRequestsLingerForLongerAtLowerRates(long commandsPerSecond, int minTurnCount) {
-    assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false, 2_000))
-        .hasSizeBetween(minTurnCount, minTurnCount + 1);
-  }
-
-  @Test
-  void anAwaitedRequestEndsADeferralAtOnce() {
-    assertThat(listTurnTimes(500, EPOCH_MICROS, false, 1_520))
-        .filteredOn(micros -> Math.abs(micros - EPOCH_MICROS - 1_515_100) <= 5_000)
-        .containsExactly(EPOCH_MICROS + 1_520_000, EPOCH_MICROS + 1_520_100);
   }
 
   @ParameterizedTest

@@ -157,9 +157,6 @@ public final class DueQueue {
     }
     result.runs.forEach(buffer::addRun);
     evictRuns(capacity);
-    if (!result.unread.isEmpty() && table != Table.RETENTION) {
-      leadership.getScheduler().reportBacklog();
-    }
     requestTurn();
   }
 

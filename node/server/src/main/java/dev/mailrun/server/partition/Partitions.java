@@ -88,13 +88,6 @@ public final class Partitions implements StateMachine.Factory {
     leadershipListeners.add(listener);
   }
 
-  /**
-   * Calls {@code listener} while the rate of turns limits that of timeouts, tasks or deliveries.
-   */
-  public void setBacklogListener(Runnable listener) {
-    scheduler.setBacklogListener(listener);
-  }
-
   public @Nullable Partition findPartition(int slot) {
     return partitionsBySlot[slot];
   }

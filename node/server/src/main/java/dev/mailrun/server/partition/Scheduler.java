@@ -87,7 +87,6 @@ public final class Scheduler {
   private final PartitionContext context;
   private final WorkBudget budget;
   private final PriorityQueue<Flow> readyFlows = new PriorityQueue<>(Scheduler::compareFlows);
-  private Runnable backlogListener = () -> {};
   private long virtualTime;
 
   Scheduler(PartitionContext context) {
@@ -102,15 +101,6 @@ public final class Scheduler {
 
   WorkBudget getBudget() {
     return budget;
-  }
-
-  void setBacklogListener(Runnable listener) {
-    backlogListener = listener;
-  }
-
-  /** Reports a queue with more work than its buffer, which each turn refills only once. */
-  void reportBacklog() {
-    backlogListener.run();
   }
 
   /** Makes {@code flow} take part in the current turn. It is called at most once per turn. */

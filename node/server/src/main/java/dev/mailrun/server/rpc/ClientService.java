@@ -24,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,6 @@ public final class ClientService {
   private @Nullable DiskMarkExchange diskMarks;
   private @Nullable ClusterClock clock;
   private ExpiryClock expiryClock = new ExpiryClock(() -> 0, 0);
-  private Consumer<Boolean> requestListener = _ -> {};
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private long checkedMapVersion;
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
@@ -124,15 +122,6 @@ public final class ClientService {
         probes.checkBanProof(frame.getHello().getBanProof());
       }
     }
-  }
-
-  /** Calls {@code listener} with {@code ClientFrame.deferrable} of each client's requests. */
-  public void setRequestListener(Consumer<Boolean> listener) {
-    requestListener = listener;
-  }
-
-  void onClientRequests(boolean deferrable) {
-    requestListener.accept(deferrable);
   }
 
   public ClientReachability getReachability() {

@@ -243,9 +243,6 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       getOutput();
     }
 
-    if (worker == null && frame.getRequestsCount() > 0) {
-      service.onClientRequests(frame.getDeferrable());
-    }
     for (Request request : frame.getRequestsList()) {
       service.getRequestHandler().handle(this, request);
     }

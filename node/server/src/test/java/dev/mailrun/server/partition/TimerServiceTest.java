@@ -9,7 +9,6 @@ import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,18 +36,6 @@ class TimerServiceTest {
         .map(task -> HistoryBlocks.expand(task.getHistoryList()).getFirst())
         .allMatch(entry -> entry.getWait().getResolution() == WAIT_RESOLUTION_TIMEOUT);
     assertThat(harness.appliedCommands).filteredOn(Command::hasExpire).hasSize(STORM_SIZE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {100, STORM_SIZE})
-  void onlyAStormBeyondTheBufferIsReportedAsABacklog(int runCount) {
-    worker.openWaits(runCount, deadline);
-    var reported = new AtomicBoolean();
-    harness.partitions.setBacklogListener(() -> reported.set(true));
-
-    assertThat(worker.takeTasksAfter(20_000)).hasSize(runCount);
-
-    assertThat(reported.get()).isEqualTo(runCount == STORM_SIZE);
   }
 
   @Test

@@ -7,7 +7,6 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 
 /** Flushes the {@link NodeConnection}s that have output, once in a turn. */
 public final class FrameBatcher {
@@ -17,8 +16,6 @@ public final class FrameBatcher {
 
   private final TurnScheduler turns;
   private final Queue<NodeConnection> dirtyConnections = new ArrayDeque<>();
-
-  private BooleanSupplier isDeferrable = () -> false;
 
   private FrameBatcher(TurnScheduler turns) {
     this.turns = turns;
@@ -36,19 +33,9 @@ public final class FrameBatcher {
    * with several requests the next turn lingers, for longer if more packets were needed.
    */
   public static FrameBatcher createAdaptive(EventLoop loop) {
-    return createAdaptive(loop, () -> false);
-  }
-
-  /** Does the same, and sets {@code ClientFrame.deferrable} while {@code isDeferrable} holds. */
-  public static FrameBatcher createAdaptive(EventLoop loop, BooleanSupplier isDeferrable) {
     var batcher = new FrameBatcher(new TurnScheduler(loop));
-    batcher.isDeferrable = isDeferrable;
     batcher.turns.addStage(TurnScheduler.Phase.SEND, batcher::flushAllAndAdaptLinger);
     return batcher;
-  }
-
-  boolean isDeferrable() {
-    return isDeferrable.getAsBoolean();
   }
 
   void requestFlush(NodeConnection connection) {

@@ -230,7 +230,7 @@ public final class NodeConnection {
         frame.setEarliestMillis(context.timeTracker().getEarliestMillis(nowNanos));
         frame.setEarliestMillisCopy(frame.getEarliestMillis());
       }
-      connection.send(frame.setDeferrable(context.batcher().isDeferrable()).build());
+      connection.send(frame.build());
     }
     return requestCount;
   }

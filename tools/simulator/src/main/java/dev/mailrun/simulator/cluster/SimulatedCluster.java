@@ -68,11 +68,11 @@ public final class SimulatedCluster {
       workers.add(new SimulatedWorker(network.addMachine("worker" + i), seeds, hosted));
     }
     for (int i = 1; i <= CLIENT_COUNT; i++) {
-      clients.add(createClient(network.addMachine("client" + i), seeds, i == 1));
+      clients.add(createClient(network.addMachine("client" + i), seeds));
     }
   }
 
-  private static Gateway createClient(Machine machine, List<String> seeds, boolean isDeferrable) {
+  private static Gateway createClient(Machine machine, List<String> seeds) {
     SimulatedProcess loop =
         machine.startProcess(
             failure -> {
@@ -80,8 +80,7 @@ public final class SimulatedCluster {
             });
     var client =
         new ClusterClient(
-            new NodeConnection.Context(
-                loop, loop, FrameBatcher.createAdaptive(loop, () -> isDeferrable)),
+            new NodeConnection.Context(loop, loop, FrameBatcher.createAdaptive(loop)),
             loop.createRandom(),
             new ClusterClient.Settings(seeds, ""));
     return task -> loop.execute(() -> task.accept(client));
