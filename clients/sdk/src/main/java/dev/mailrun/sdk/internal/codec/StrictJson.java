@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -28,6 +29,8 @@ import java.time.ZonedDateTime;
 
 /** The settings under which Jackson returns what was written, or throws. */
 public final class StrictJson {
+  private static final int MAX_POOLED_BUFFER_SETS = 64;
+
   private StrictJson() {}
 
   static JsonFactory createFactory() {
@@ -37,7 +40,11 @@ public final class StrictJson {
             .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)
             .maxNameLength(Limits.MAX_PAYLOAD_BYTES)
             .build();
-    return JsonFactory.builder().streamReadConstraints(readLimits).build();
+    // Jackson's default pool is a ThreadLocal, which a handler's thread clears after each task.
+    return JsonFactory.builder()
+        .streamReadConstraints(readLimits)
+        .recyclerPool(JsonRecyclerPools.newBoundedPool(MAX_POOLED_BUFFER_SETS))
+        .build();
   }
 
   public static JsonMapper.Builder createMapperBuilder() {
