@@ -20,6 +20,7 @@ import dev.mailrun.sdk.internal.migration.CodecRecords;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
 import dev.mailrun.sdk.internal.migration.EarlierRules;
 import java.lang.reflect.Type;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -31,9 +32,17 @@ import org.jspecify.annotations.Nullable;
  * on the way parks the run. {@link EventDecoder} decodes events.
  *
  * @param versions the rules by which each value was first decoded, and is decoded in every replay
+ * @param lastCopy the copy of the last round trip, until the handler gets it
  */
 record ValueConverter(
-    PayloadCodec codec, CodecRecord versions, HistoryCursor cursor, EarlierDecoder earlierDecoder) {
+    PayloadCodec codec,
+    CodecRecord versions,
+    HistoryCursor cursor,
+    EarlierDecoder earlierDecoder,
+    AtomicReference<@Nullable Copy> lastCopy) {
+  /** What {@code payload} has decoded to as {@code type}, under the current rules. */
+  record Copy(Payload payload, TypeToken<?> type, @Nullable Object value) {}
+
   /** A value exceeds {@link Limits#MAX_PAYLOAD_BYTES}. */
   static final class TooLargeException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
@@ -50,6 +59,11 @@ record ValueConverter(
     private IncompatibleValueException(String message) {
       super(message);
     }
+  }
+
+  ValueConverter(
+      PayloadCodec codec, CodecRecord versions, HistoryCursor cursor, EarlierDecoder decoder) {
+    this(codec, versions, cursor, decoder, new AtomicReference<>());
   }
 
   Payload encode(String description, @Nullable Object value, Type type) {
@@ -148,9 +162,7 @@ record ValueConverter(
       reason =
           ThreadRules.<@Nullable String>callWithRules(
               getWriteRules(),
-              () ->
-                  ValueComparison.findDifference(
-                      codec, value, Payloads.decodeRecorded(codec, payload, type)));
+              () -> ValueComparison.findDifference(codec, value, decodeCopy(payload, type)));
       if (reason == null) {
         return payload;
       }
@@ -161,6 +173,23 @@ record ValueConverter(
     }
     throw new IncompatibleValueException(
         "%s cannot be recorded as %s: %s".formatted(subject.get(), type, reason));
+  }
+
+  private @Nullable Object decodeCopy(Payload payload, TypeToken<?> type) {
+    Object value = Payloads.decodeRecorded(codec, payload, type);
+    if (getWriteRules().equals(CodecRules.CURRENT)) {
+      lastCopy.set(new Copy(payload, type, value));
+    }
+    return value;
+  }
+
+  /** A new value is decoded once, for both its round trip and the handler. */
+  @SuppressWarnings({"NullAway", "ReferenceEquality", "unchecked"}) // The copy is of type T.
+  private <T> T decodeRecorded(PayloadCodec rules, Payload payload, TypeToken<T> type) {
+    Copy copy = lastCopy.getAndSet(null);
+    return copy != null && copy.payload() == payload && copy.type() == type
+        ? (T) copy.value()
+        : Payloads.decodeRecorded(rules, payload, type);
   }
 
   <T> T decodeInput(Payload input, TypeToken<T> type) {
@@ -179,7 +208,7 @@ record ValueConverter(
    */
   private <T> T decodeAndCompare(int version, boolean isNew, Payload payload, TypeToken<T> type) {
     BiFunction<PayloadCodec, Payload, T> decoder =
-        (rules, bytes) -> Payloads.decodeRecorded(rules, bytes, type);
+        (rules, bytes) -> decodeRecorded(rules, bytes, type);
     T value = decode(version, isNew, payload, type, decoder);
     if (value != null
         && version == CodecVersion.CURRENT
@@ -214,11 +243,7 @@ record ValueConverter(
         earlierDecoder.replayUnrecordedError(version, result, type);
       }
       return decode(
-          version,
-          false,
-          result,
-          type,
-          (rules, bytes) -> Payloads.decodeRecorded(rules, bytes, type));
+          version, false, result, type, (rules, bytes) -> decodeRecorded(rules, bytes, type));
     } catch (AmbiguousHistoryException e) {
       throw cursor.crash(e);
     } catch (PayloadDecodeException e) {
