@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
  * which start at once and omit the phases that create batches.
  */
 public final class TurnScheduler {
-  /**
-   * The number of commits after which a task expedites its turns. Each commit waits for the result
-   * of the previous one, so lingers would limit the run to one wait or step per period.
-   */
-  public static final int MAX_LINGERING_COMMITS = 8;
-
   /** The phases of a turn, in order. */
   public enum Phase {
     /** Applies committed entries. */

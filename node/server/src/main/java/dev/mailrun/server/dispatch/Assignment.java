@@ -3,10 +3,11 @@ package dev.mailrun.server.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.protocol.AwaitedCommits;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.TaskToken;
-import dev.mailrun.transport.TurnScheduler;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -69,13 +70,15 @@ final class Assignment {
       RunHandle run,
       TaskToken token,
       BuildTracker.Build build,
-      int sizeBytes) {
+      int sizeBytes,
+      long nowNanos) {
     this.build = build;
     this.worker = worker;
     this.run = run;
     this.workflow = run.getWorkflow();
     this.token = token;
     this.sizeBytes = sizeBytes;
+    this.resumeNanos = nowNanos;
     worker.addUsage(workflow, 1, sizeBytes);
   }
 
@@ -125,9 +128,9 @@ final class Assignment {
     resumeNanos = nowNanos;
   }
 
-  /** Returns whether the command that arrived at {@code nowNanos} skips the linger. */
-  boolean isExpedited(long nowNanos) {
-    return commandCount > TurnScheduler.MAX_LINGERING_COMMITS
+  /** Returns whether {@code command}, which arrived at {@code nowNanos}, skips the linger. */
+  boolean isExpedited(Command command, long nowNanos) {
+    return AwaitedCommits.isAwaited(command, commandCount - 1)
         && nowNanos - resumeNanos <= MAX_EXPEDITED_EXECUTION_NANOS;
   }
 

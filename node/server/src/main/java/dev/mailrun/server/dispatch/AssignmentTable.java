@@ -202,7 +202,7 @@ final class AssignmentTable {
       CommitSummary commit = CommitSummary.of(worker, request);
       leadership.submit(
           FailureCommands.addDecodeFailureBuild(command, worker.hello),
-          assignment.isExpedited(getNanoTime()),
+          assignment.isExpedited(command, getNanoTime()),
           result -> {
             onCommandResult(assignment, commit, result);
             callback.accept(result);
@@ -398,7 +398,7 @@ final class AssignmentTable {
       TaskToken token,
       BuildTracker.Build build,
       int sizeBytes) {
-    var assignment = new Assignment(worker, run, token, build, sizeBytes);
+    var assignment = new Assignment(worker, run, token, build, sizeBytes, getNanoTime());
     assignmentsByRunId.put(run.getRunId(), assignment);
     assignmentsByCounter.put(token.getCounter(), assignment);
     getPool(assignment).addAssignment(assignment, sizeBytes);

@@ -70,7 +70,7 @@ class DispatcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 4", "20, 0"})
+  @CsvSource({"1, 11", "20, 0"})
   void onlyCommitsOfAFastHandlerAreExpedited(int stepMillis, int expectedExpeditedCount) {
     harness.submit(createStart("run"));
     var worker = new TestWorker(harness, "build", 1);
@@ -80,7 +80,7 @@ class DispatcherTest {
             .setStep(
                 StepEntry.newBuilder().setName("step").setResult(Payload.getDefaultInstance()));
 
-    for (int position = 0; position < TurnScheduler.MAX_LINGERING_COMMITS + 4; position++) {
+    for (int position = 0; position < 12; position++) {
       harness.advanceMillis(stepMillis);
       var result =
           worker.commit(

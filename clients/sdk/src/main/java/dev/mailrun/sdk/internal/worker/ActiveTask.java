@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.mailrun.protocol.AwaitedCommits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
@@ -9,7 +10,6 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.TaskOwner;
 import dev.mailrun.sdk.workflow.Step;
-import dev.mailrun.transport.TurnScheduler;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -141,11 +141,10 @@ final class ActiveTask implements TaskOwner {
     }
   }
 
-  /**
-   * Returns whether the next commit skips the linger. It is constant while the handler executes.
-   */
-  boolean isExpedited() {
-    return commitCount >= TurnScheduler.MAX_LINGERING_COMMITS;
+  /** Returns whether the commands of {@code decision} skip the linger. The handler calls it. */
+  boolean isExpedited(Decision decision) {
+    return !decision.commands().isEmpty()
+        && AwaitedCommits.isAwaited(decision.commands().getFirst(), commitCount);
   }
 
   @Nullable TaskAssignment getAssignment() {

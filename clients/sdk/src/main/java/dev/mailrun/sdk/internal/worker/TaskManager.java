@@ -70,6 +70,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final Set<ActiveTask> tasksAwaitingLease = new LinkedHashSet<>();
   private final Queue<PostedDecision> postedDecisions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
+  private final AtomicBoolean isExpeditedTurnPending = new AtomicBoolean();
   private EventLoop.@Nullable ScheduledTask suspectTimer;
   private boolean hasReceivedTask;
   private int deferredFrameCount;
@@ -331,15 +332,22 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     return releases;
   }
 
-  /** Wakes the loop at most once per turn, unless {@code task} is expedited. */
+  /** Wakes the loop at most once per turn, unless {@code decision} is expedited. */
   @Override
   public void postDecision(ActiveTask task, Decision decision) {
     postedDecisions.add(new PostedDecision(task, decision));
-    if (task.isExpedited()) {
-      loop.execute(turns::expediteTurn);
+    if (task.isExpedited(decision)) {
+      if (isExpeditedTurnPending.compareAndSet(false, true)) {
+        loop.execute(this::expediteTurn);
+      }
     } else if (!wakeUpPending.get() && wakeUpPending.compareAndSet(false, true)) {
       loop.execute(turns::requestTurn);
     }
+  }
+
+  private void expediteTurn() {
+    isExpeditedTurnPending.set(false);
+    turns.expediteTurn();
   }
 
   private void runTurn() {
