@@ -168,7 +168,7 @@ public final class Node {
             turns,
             forwardingTurns,
             member.getClock(),
-            partitions::getCommandCount,
+            partitions.getQueueDelay()::pollMeanDelayNanos,
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
     new IndexGauges(partitions).start();

@@ -261,10 +261,7 @@ public final class Leadership {
     }
     Proposer.Proposal proposal = proposer.takeProposal(index);
     if (proposal != null) {
-      long nowNanos = context.loop().getNanoTime();
-      scheduler
-          .getBudget()
-          .recordEntry(proposal.commands.getLiveCount(), proposal.proposedNanos, nowNanos);
+      scheduler.recordEntry(proposal.commands.getLiveCount(), proposal.proposedNanos);
     }
     return proposal;
   }
