@@ -9,8 +9,8 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Spaces turns by the queue delay. A turn costs packets, wake-ups and an fsync on each replica
- * however little it carries, so a busy node waits to share that cost and a quiet one does not.
+ * Spaces turns by the load. A turn costs packets, wake-ups and an fsync on each replica however
+ * little it carries, so a busy node waits to share that cost and a quiet one does not.
  *
  * <p>The linger is that of full load, divided by a power of two, and its periods count from the
  * epoch of cluster time. All leaders therefore propose at the same instants, and their entries
@@ -21,8 +21,14 @@ final class LingerPolicy {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final long MILLISECOND_NANOS = MILLISECONDS.toNanos(1);
 
-  /** Cluster time, which aligns the periods, has whole milliseconds. */
-  private static final long MIN_LINGER_NANOS = MILLISECOND_NANOS;
+  /** The rate for the maximum linger. Each halving of the rate halves the linger. */
+  private static final long FULL_COMMANDS_PER_SECOND = 4_000;
+
+  /** A linger at lower rates would mainly slow the callers that wait for each answer. */
+  private static final int MAX_HALVINGS = 2;
+
+  /** From this rate, half a linger collects enough commands to share the cost of a turn. */
+  private static final long HEAVY_COMMANDS_PER_SECOND = 28_000;
 
   /**
    * Packets and completions within this fraction of the linger share a wake-up and a partial turn.
@@ -36,9 +42,10 @@ final class LingerPolicy {
   private final TurnScheduler turns;
   private final TurnScheduler forwardingTurns;
   private final ClusterClock clock;
-  private final LongSupplier queueDelayNanos;
+  private final LongSupplier commandCount;
   private final long maxLingerNanos;
   private long windowStartNanos;
+  private long windowStartCount;
   private long epochNanos;
 
   LingerPolicy(
@@ -46,13 +53,13 @@ final class LingerPolicy {
       TurnScheduler turns,
       TurnScheduler forwardingTurns,
       ClusterClock clock,
-      LongSupplier queueDelayNanos,
+      LongSupplier commandCount,
       Duration maxLinger) {
     this.loop = loop;
     this.turns = turns;
     this.forwardingTurns = forwardingTurns;
     this.clock = clock;
-    this.queueDelayNanos = queueDelayNanos;
+    this.commandCount = commandCount;
     this.maxLingerNanos = maxLinger.toNanos();
     this.windowStartNanos = loop.getNanoTime();
   }
@@ -62,9 +69,12 @@ final class LingerPolicy {
     if (elapsedNanos < WINDOW_NANOS) {
       return;
     }
+    long count = commandCount.getAsLong() - windowStartCount;
     windowStartNanos += elapsedNanos;
+    windowStartCount += count;
+    double commandsPerSecond = (double) count * 1e9 / (double) elapsedNanos;
     boolean hasBusyRun = turns.pollAwaitedTurnCount() >= MIN_AWAITED_TURNS;
-    long lingerNanos = computeLingerNanos(queueDelayNanos.getAsLong());
+    long lingerNanos = computeLingerNanos(commandsPerSecond);
     turns.setLingerNanos(lingerNanos);
     forwardingTurns.setLingerNanos(lingerNanos);
     loop.setPollIntervalNanos(hasBusyRun ? 0 : lingerNanos / POLLS_PER_LINGER);
@@ -74,13 +84,16 @@ final class LingerPolicy {
     }
   }
 
-  /** The linger never exceeds the delay, so it at most doubles the time that a command waits. */
-  private long computeLingerNanos(long delayNanos) {
-    long lingerNanos = maxLingerNanos;
-    while (lingerNanos > delayNanos) {
-      lingerNanos /= 2;
+  private long computeLingerNanos(double commandsPerSecond) {
+    if (commandsPerSecond >= HEAVY_COMMANDS_PER_SECOND) {
+      return maxLingerNanos / 2;
     }
-    return lingerNanos < MIN_LINGER_NANOS ? 0 : lingerNanos;
+    for (int halvingCount = 0; halvingCount <= MAX_HALVINGS; halvingCount++) {
+      if (commandsPerSecond >= (double) (FULL_COMMANDS_PER_SECOND >> halvingCount)) {
+        return maxLingerNanos >> halvingCount;
+      }
+    }
+    return 0;
   }
 
   /** Cluster time has whole milliseconds, so each reading only bounds the epoch. */

@@ -168,7 +168,7 @@ public final class Node {
             turns,
             forwardingTurns,
             member.getClock(),
-            partitions.getQueueDelay()::pollMeanDelayNanos,
+            partitions::getCommandCount,
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
     new IndexGauges(partitions).start();

@@ -19,7 +19,7 @@ class LingerPolicyTest {
 
   /** Returns the cluster times, in microseconds, of the turns in the second second of a load. */
   private static List<Long> listTurnTimes(
-      long delayMicros, long startMicros, boolean ofForwarding) {
+      long commandsPerSecond, long startMicros, boolean ofForwarding) {
     var loop = new ManualEventLoop();
     var turns = new TurnScheduler(loop);
     var forwardingTurns = new TurnScheduler(loop);
@@ -31,7 +31,12 @@ class LingerPolicyTest {
             });
     var policy =
         new LingerPolicy(
-            loop, turns, forwardingTurns, clock, () -> delayMicros * 1_000, Duration.ofMillis(8));
+            loop,
+            turns,
+            forwardingTurns,
+            clock,
+            () -> loop.getNanoTime() * commandsPerSecond / 1_000_000_000,
+            Duration.ofMillis(8));
     List<Long> times = new ArrayList<>();
     turns.addStage(TurnScheduler.Phase.SEND, policy::update);
     (ofForwarding ? forwardingTurns : turns)
@@ -46,9 +51,9 @@ class LingerPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"900, 10000", "2100, 500", "5000, 250", "20000, 125"})
-  void theLingerFollowsTheQueueDelay(long delayMicros, int expectedTurnCount) {
-    assertThat(listTurnTimes(delayMicros, EPOCH_MICROS, false)).hasSize(expectedTurnCount);
+  @CsvSource({"900, 10000", "1100, 500", "3000, 250", "20000, 125", "50000, 250"})
+  void theLingerFollowsTheCommandRate(long commandsPerSecond, int expectedTurnCount) {
+    assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false)).hasSize(expectedTurnCount);
   }
 
   @ParameterizedTest

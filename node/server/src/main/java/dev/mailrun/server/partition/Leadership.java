@@ -261,7 +261,10 @@ public final class Leadership {
     }
     Proposer.Proposal proposal = proposer.takeProposal(index);
     if (proposal != null) {
-      scheduler.recordEntry(proposal.commands.getLiveCount(), proposal.proposedNanos);
+      long nowNanos = context.loop().getNanoTime();
+      scheduler
+          .getBudget()
+          .recordEntry(proposal.commands.getLiveCount(), proposal.proposedNanos, nowNanos);
     }
     return proposal;
   }

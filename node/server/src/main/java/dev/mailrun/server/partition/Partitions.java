@@ -88,10 +88,6 @@ public final class Partitions implements StateMachine.Factory {
     leadershipListeners.add(listener);
   }
 
-  public QueueDelayMonitor getQueueDelay() {
-    return scheduler.getQueueDelay();
-  }
-
   public @Nullable Partition findPartition(int slot) {
     return partitionsBySlot[slot];
   }

@@ -86,14 +86,12 @@ public final class Scheduler {
 
   private final PartitionContext context;
   private final WorkBudget budget;
-  private final QueueDelayMonitor queueDelay;
   private final PriorityQueue<Flow> readyFlows = new PriorityQueue<>(Scheduler::compareFlows);
   private long virtualTime;
 
   Scheduler(PartitionContext context) {
     this.context = context;
     this.budget = new WorkBudget(context.loop().getNanoTime());
-    this.queueDelay = new QueueDelayMonitor(context.loop().getNanoTime());
   }
 
   private static int compareFlows(Flow first, Flow second) {
@@ -103,17 +101,6 @@ public final class Scheduler {
 
   WorkBudget getBudget() {
     return budget;
-  }
-
-  QueueDelayMonitor getQueueDelay() {
-    return queueDelay;
-  }
-
-  /** Records an entry of this node with {@code liveCount} sends and starts that is applied now. */
-  void recordEntry(int liveCount, long proposedNanos) {
-    long nowNanos = context.loop().getNanoTime();
-    budget.recordEntry(liveCount, proposedNanos, nowNanos);
-    queueDelay.recordEntry(proposedNanos, nowNanos);
   }
 
   /** Makes {@code flow} take part in the current turn. It is called at most once per turn. */
