@@ -76,6 +76,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Resolving host names](host-names.md)
 - [The HTTP server](http-server.md)
 - [New TLS connections, and the gateway](gateway.md)
+- [Batches over HTTP, and what a single request costs](http-batches.md)
 - [Credentials and TLS](security.md)
 - [One linger for each acknowledgement, and warm leaders](turns.md)
 - [One scheduler for due work](scheduler.md)
