@@ -78,7 +78,10 @@ final class NodeLoops implements AutoCloseable {
    */
   List<HttpApi.LoopClient> createHttpLoops(
       Node node, HttpSettings settings, @Nullable SslContext clientContext) {
-    int loopCount = Math.min(coreCount / CORES_PER_HTTP_LOOP, settings.getMaxLoopCount());
+    int loopCount =
+        Math.min(
+            coreCount / CORES_PER_HTTP_LOOP,
+            settings.getMaxLoopCount(nodeLoop.getMaxConnectionsPerPort()));
     if (loopCount == 0) {
       return List.of(new HttpApi.LoopClient(nodeLoop, node.getClient()));
     }

@@ -142,8 +142,8 @@ final class ServerOptions {
   @Option(
       names = "--cores",
       paramLabel = "COUNT",
-      description = "The cores for which the node creates threads.")
-  private int coreCount = Runtime.getRuntime().availableProcessors();
+      description = "The cores for which the node creates threads; 0 means all that it may use.")
+  private int coreCount;
 
   @Option(
       names = "--warm-up",
@@ -226,8 +226,8 @@ final class ServerOptions {
   NodeProcess.Settings createProcessSettings() throws IOException {
     requireOutsideDataDirectory("--state-dir", stateDirectory);
     requireOutsideDataDirectory("--witness-dir", witnessDirectory);
-    if (coreCount < 1) {
-      throw new IllegalArgumentException("--cores must be at least 1, but is " + coreCount);
+    if (coreCount < 0) {
+      throw new IllegalArgumentException("--cores must not be negative, but is " + coreCount);
     }
     return new NodeProcess.Settings(
         dataDirectory,
@@ -238,6 +238,6 @@ final class ServerOptions {
         http.createSettings(),
         network.loadSecurity(),
         warmUp,
-        coreCount);
+        coreCount == 0 ? Runtime.getRuntime().availableProcessors() : coreCount);
   }
 }

@@ -50,11 +50,14 @@ public record HttpSettings(
     }
   }
 
-  /** Returns the number of loops among which the limits can be divided. */
-  public int getMaxLoopCount() {
+  /**
+   * Returns the number of loops among which the limits can be divided, on a port that the file
+   * descriptors limit to {@code maxPortConnections}.
+   */
+  public int getMaxLoopCount(int maxPortConnections) {
     return (int)
         Math.min(
             maxBufferedBytes / MIN_BUFFERED_BYTES,
-            Math.ceilDiv(maxConnections, MIN_CONNECTIONS_PER_LOOP));
+            Math.ceilDiv(Math.min(maxConnections, maxPortConnections), MIN_CONNECTIONS_PER_LOOP));
   }
 }
