@@ -110,15 +110,18 @@ final class ArchiveMaintenance {
     }
     FileSet remaining = state.getLatest().getSet(kind);
     for (List<LiveFile> inputs :
-        policy.listCandidates(kind, remaining, this::isBusy, isDiskNearlyFull)) {
-      long reservedBytes =
-          Merge.estimateLiveBytes(remaining, inputs)
-              + merges.stream().mapToLong(merge -> merge.liveBytes).sum();
-      if (reservedBytes * (1 + FREE_SPACE_FACTOR) < disk.getFreeBytes()) {
+        policy.listCandidates(
+            kind, remaining, this::isBusy, computeMaxMergeBytes(), isDiskNearlyFull)) {
+      if (Merge.estimateLiveBytes(remaining, inputs) <= computeMaxMergeBytes()) {
         long keyCount = inputs.stream().mapToLong(live -> live.file.keyCount).sum();
         merges.add(new Merge(remaining, inputs, createWriter(kind, keyCount)));
       }
     }
+  }
+
+  private long computeMaxMergeBytes() {
+    return disk.getFreeBytes() / (1 + FREE_SPACE_FACTOR)
+        - merges.stream().mapToLong(merge -> merge.liveBytes).sum();
   }
 
   boolean hasMerges() {

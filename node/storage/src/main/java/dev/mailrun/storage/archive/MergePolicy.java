@@ -26,10 +26,14 @@ final class MergePolicy {
 
   /** Returns sequences of adjacent files that are worth merging, and have no busy file. */
   List<List<LiveFile>> listCandidates(
-      FileKind kind, FileSet set, Predicate<LiveFile> isBusy, boolean isDiskNearlyFull) {
+      FileKind kind,
+      FileSet set,
+      Predicate<LiveFile> isBusy,
+      long maxMergeBytes,
+      boolean isDiskNearlyFull) {
     long finalBytes =
         Math.max(
-            set.sumFileBytes() / kind.finalSizeDivisor,
+            Math.min(set.sumFileBytes() / kind.finalSizeDivisor, maxMergeBytes / 2),
             (long) settings.sealBytes() * settings.mergeWidth());
     List<List<LiveFile>> candidates = new ArrayList<>();
     List<LiveFile> window = new ArrayList<>();
@@ -42,7 +46,7 @@ final class MergePolicy {
       }
       if (isExcluded || windowBytes >= finalBytes) {
         // No later file can join these.
-        if (window.size() > 1 && !isBusy.test(live)) {
+        if (window.size() > 1 && !isBusy.test(live) && windowBytes <= maxMergeBytes) {
           candidates.add(window);
         }
         window = new ArrayList<>();
@@ -51,7 +55,7 @@ final class MergePolicy {
     }
     for (int index = 0; index < window.size(); index++) {
       long sizeBytes = window.get(index).file.sizeBytes;
-      if (sizeBytes * settings.mergeWidth() <= windowBytes) {
+      if (sizeBytes * settings.mergeWidth() <= windowBytes && windowBytes <= maxMergeBytes) {
         candidates.add(window.subList(index, window.size()));
         break;
       }

@@ -243,6 +243,22 @@ class ArchiveStoreTest {
   }
 
   @Test
+  void smallFilesStillMergeWhileTheDiskHasNoRoomForALargeMerge() {
+    reopenStore(new ArchiveSettings(512, 256, 4));
+    writeRuns(0, 40_000);
+    flushUntilIdle();
+    int fileCount = listFiles().size();
+
+    for (int index = 0; index < 400; index++) {
+      disk.setCapacityBytes(sumFileBytes() + 30_000);
+      writeRuns(40_000 + 8 * index, 8);
+      store.flush();
+    }
+
+    assertThat(listFiles()).hasSizeLessThan(fileCount + 150);
+  }
+
+  @Test
   void filtersRuleOutNearlyAllAbsentRunsWithoutARead() {
     writeRuns(0, 5_000);
     flushUntilIdle();
