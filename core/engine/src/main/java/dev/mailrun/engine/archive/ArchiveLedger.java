@@ -23,6 +23,12 @@ import dev.mailrun.protocol.SlotRange;
  * log time less the retention, so a run expires without a command.
  */
 public final class ArchiveLedger {
+  /**
+   * A stamp is an upper bound of its sender's time, so a child that ends at once may have one after
+   * its end. Its retention then counts from the stamp.
+   */
+  private static final long MAX_STAMP_LEAD_MILLIS = 1_000;
+
   private final SlotRange slots;
   private final ArchiveState.Builder state;
   private ArchiveHorizons horizons;
@@ -45,7 +51,14 @@ public final class ArchiveLedger {
   }
 
   public static long computeRunTime(RunRecordOrBuilder record, PartitionClock clock) {
-    return computeRowTime(Math.max(record.getClosedAt(), record.getResentAt()), clock);
+    return computeRowTime(getRetentionStart(record), clock);
+  }
+
+  /** Returns the log time from which an archived run's retention counts, apart from rewinds. */
+  public static long getRetentionStart(RunRecordOrBuilder record) {
+    long start = Math.max(record.getClosedAt(), record.getResentAt());
+    long stamp = record.getHighestAnsweredStamp();
+    return stamp > start && stamp - start <= MAX_STAMP_LEAD_MILLIS ? stamp : start;
   }
 
   public ArchiveHorizons getHorizons() {

@@ -72,18 +72,20 @@ public final class Archiver {
         || exceedsLimits(run)) {
       return Long.MAX_VALUE;
     }
+    long stamp = record.getHighestAnsweredStamp();
     long runTime = ArchiveLedger.computeRunTime(record, context.clock());
     long historyTime = ArchiveLedger.computeRowTime(record.getClosedAt(), context.clock());
     // The retention may have grown since the horizons passed this run. And its expiry raises the
     // fence of deliveries no further than to its time.
     if (runTime <= context.horizons().runTime()
         || (!record.getHistoryPurged() && historyTime <= context.horizons().historyTime())
-        || record.getHighestAnsweredStamp() > runTime) {
+        || stamp > Math.max(runTime, ArchiveLedger.getRetentionStart(record))) {
       return Long.MAX_VALUE;
     }
-    return record.getAcknowledgedAt() == 0
-        ? context.now()
-        : record.getAcknowledgedAt() + Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS;
+    long acknowledgedAt = record.getAcknowledgedAt();
+    return Math.max(
+        stamp > runTime ? stamp : context.now(),
+        acknowledgedAt == 0 ? 0 : acknowledgedAt + Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS);
   }
 
   public static boolean isDue(Run run, LogContext context) {

@@ -180,7 +180,7 @@ class ArchiveTest extends EngineTestBase {
   void lateDeliveryMakesTheRunMutableAgainWithAllItsData() {
     archiveRun(run, 60);
     List<HistoryEntry> history = run.readHistory();
-    partition.now += 1_000;
+    partition.now += 5_000;
 
     assertThat(run.start(createChildStart(partition.now)).getCode())
         .isEqualTo(RESULT_CODE_ALREADY_EXISTS);
@@ -208,6 +208,21 @@ class ArchiveTest extends EngineTestBase {
 
     assertThat(DeliveryRules.isFenced(answer)).isTrue();
     assertThat(child.exists()).isFalse();
+  }
+
+  @Test
+  void childThatEndsBeforeItsStampIsArchivedThenAndStillFencesThatStamp() {
+    TestRun child = partition.getRun("child");
+    child.start(createChildStart(START_TIME + 20).clearParentRunId());
+    archiveRun(child, 1);
+    assertThat(listUsedTables()).doesNotContain(Table.ARCHIVED_RUNS);
+
+    partition.now += 20;
+    partition.runBackgroundWork();
+    assertThat(listUsedTables()).contains(Table.ARCHIVED_RUNS);
+    advanceTo(RUN_RETENTION + 20);
+
+    assertThat(DeliveryRules.isFenced(child.start(createChildStart(START_TIME + 20)))).isTrue();
   }
 
   @Test

@@ -221,7 +221,7 @@ public class SealingTest {
     run.send(createScan(eventCount));
     run.complete();
     // A delivery after the run's end keeps it out of the archive.
-    run.start(Commands.createStart("late").setDeliveryStamp(partition.now + 1));
+    run.start(Commands.createStart("late").setDeliveryStamp(partition.now + 5_000));
     evictAll();
 
     partition.now += PartitionEngine.DEFAULT_POLICY.getHistoryRetentionMs();
