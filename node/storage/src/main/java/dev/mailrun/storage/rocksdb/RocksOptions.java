@@ -106,7 +106,9 @@ final class RocksOptions implements AutoCloseable {
         // Without RocksDB's WAL, only this keeps the column families at the same write.
         .setAtomicFlush(true)
         .setDbWriteBufferSize(settings.memtableBytes())
-        .setMaxBackgroundJobs(2)
+        // One flushes. A second compaction runs once level 0 falls behind, as it does while a merge
+        // of all index rows holds the first for many seconds. Writes would stall otherwise.
+        .setMaxBackgroundJobs(3)
         .setMaxOpenFiles(settings.maxOpenFiles())
         // The event loop may be the last user of a memtable or a file.
         .setAvoidUnnecessaryBlockingIO(true)
