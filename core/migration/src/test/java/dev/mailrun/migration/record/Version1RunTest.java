@@ -71,7 +71,8 @@ class Version1RunTest extends EngineTestBase {
     run.terminate();
 
     assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
-    assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+    assertThat(run.getEvent(1).getPayload())
+        .isEqualTo(CodecMarks.markIf(true, createPayload("payload of r1")));
   }
 
   @ParameterizedTest
@@ -93,7 +94,8 @@ class Version1RunTest extends EngineTestBase {
     partition.runBackgroundWork();
 
     assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
-    assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+    assertThat(run.getEvent(1).getPayload())
+        .isEqualTo(CodecMarks.markIf(true, createPayload("payload of r1")));
     DeadLetterDetail detail = partition.listDeadLetters(10).getFirst().getEvent().getDeadLetter();
     assertThat(detail.getCompletedSteps().getCount()).isEqualTo(17_001);
     assertThat(detail.getCompletedSteps().getNamesList()).startsWith("charge", "poll");
@@ -119,7 +121,8 @@ class Version1RunTest extends EngineTestBase {
 
     assertThat(partition.listDeadLetters(10)).hasSize(2);
     assertThat(run.describe().getDeadLetterCount()).isEqualTo(2);
-    assertThat(run.getEvent(1).getPayload()).isEqualTo(createPayload("payload of r1"));
+    assertThat(run.getEvent(1).getPayload())
+        .isEqualTo(CodecMarks.markIf(true, createPayload("payload of r1")));
   }
 
   @ParameterizedTest

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Replicas of different releases execute one log and copy each other's rows, so a released state
  * machine version must never change. If the digests differ, put the change behind a new version.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class ReleasedVersionsTest {
   private record Generation(String runId, long instanceId, int number) {}
 
