@@ -30,9 +30,6 @@ final class NodeLoops implements AutoCloseable {
   /** HTTP and TLS take about half of a node's CPU for a webhook. */
   private static final int CORES_PER_HTTP_LOOP = 2;
 
-  /** On two cores, the I/O loop and the store's threads already use the second. */
-  private static final int MIN_CORES_FOR_JOBS = 3;
-
   /** Threads start on demand, and a turn has at most one job for each partition. */
   private static final int MAX_JOB_THREADS = 64;
 
@@ -48,7 +45,7 @@ final class NodeLoops implements AutoCloseable {
         Stream.generate(() -> new NettyEventLoop("mailrun-io", onFailure))
             .limit(countIoLoops(coreCount))
             .toList();
-    if (coreCount >= MIN_CORES_FOR_JOBS) {
+    if (coreCount > 1) {
       nodeLoop.addJobThreads("mailrun-job", Math.min(coreCount - 1, MAX_JOB_THREADS));
     }
     nodeLoop.setMaxConnectionsPerPort(maxConnectionsPerPort);
