@@ -3,7 +3,6 @@ package dev.mailrun.server.dispatch;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.task.RepeatedCommits;
 import dev.mailrun.protocol.Command;
@@ -176,7 +175,7 @@ final class AssignmentTable {
       callback.accept(isEarlierTask ? NodeResults.NOT_LEADER : NodeResults.TASK_LOST);
       return;
     }
-    CommandResult refusal = CommandHandlers.validateCommand(command);
+    CommandResult refusal = worker.link.validateCommand(command);
     if (assignment.getState() != State.EXECUTING
         || !assignment.run.getRunId().equals(command.getRunId())) {
       revoke(assignment);

@@ -2,6 +2,9 @@ package dev.mailrun.server.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.engine.CommandHandlers;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
@@ -9,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attached worker and its credits, in tasks and in bytes.
@@ -26,6 +30,11 @@ public final class WorkerSession {
   public interface Link {
     /** Returns false while the connection has too much unsent data for another task. */
     boolean canSendTask();
+
+    /** Returns the result of {@link CommandHandlers#validateCommand}, which it may already know. */
+    default @Nullable CommandResult validateCommand(Command command) {
+      return CommandHandlers.validateCommand(command);
+    }
 
     void sendTask(Task task);
 

@@ -5,9 +5,13 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Request;
 import java.io.IOException;
+import java.util.BitSet;
 
 /** Parses the frames of clients, within limits on the memory and the work that one can cause. */
 final class ClientFrames {
@@ -47,6 +51,25 @@ final class ClientFrames {
     ClientFrame frame = FRAME_PARSER.parseFrom(bytes);
     checkLimit("requests", frame.getRequestsCount(), MAX_REQUEST_COUNT);
     return frame;
+  }
+
+  /**
+   * Returns the indexes of the requests with a valid send or commit, which are most of a node's
+   * load. Their sizes and the hashes of their run IDs are then computed too, and their objects keep
+   * them.
+   */
+  static BitSet validateCommands(ClientFrame frame) {
+    var validIndexes = new BitSet();
+    for (int index = 0; index < frame.getRequestsCount(); index++) {
+      Request request = frame.getRequests(index);
+      Command command = request.getCommand();
+      if ((command.hasSend() || command.hasCommit())
+          && CommandHandlers.validateCommand(command) == null) {
+        validIndexes.set(index);
+        var _ = request.getSerializedSize() + command.getRunId().hashCode();
+      }
+    }
+    return validIndexes;
   }
 
   private static void checkLimit(String unit, int count, int limit)

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineages;
@@ -27,6 +29,7 @@ import dev.mailrun.server.partition.QueryCaller;
 import dev.mailrun.server.partition.QueryExecution;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +67,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private OptionalLong lastSentNanos = OptionalLong.empty();
   private boolean isHandshakePending = true;
   private boolean closed;
+
+  /** The command of the current request, if the socket's loop has validated it. */
+  private @Nullable Command validCommand;
 
   /** Whether frames may be parsed on the socket's loop, which reads this field. */
   private volatile boolean isAuthenticated;
@@ -147,7 +153,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       return; // A node sends only pings before the first answer.
     }
     isAuthenticated = true;
-    acceptFrame(ClientFrames.parseFrame(bytes));
+    acceptFrame(ClientFrames.parseFrame(bytes), new BitSet());
   }
 
   @Override
@@ -156,11 +162,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       return ConnectionHandler.super.decodeFrame(bytes);
     }
     ClientFrame frame = ClientFrames.parseFrame(bytes);
-    // Each message keeps its size, which admission needs.
-    var _ = frame.getSerializedSize();
+    BitSet validIndexes = ClientFrames.validateCommands(frame);
     return _ -> {
       recordArrival();
-      acceptFrame(frame);
+      acceptFrame(frame, validIndexes);
     };
   }
 
@@ -169,7 +174,8 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     lastProgressNanos = lastFrameNanos;
   }
 
-  private void acceptFrame(ClientFrame frame) {
+  /** The requests at {@code validIndexes} have commands that are known to be valid. */
+  private void acceptFrame(ClientFrame frame, BitSet validIndexes) {
     if (ClientReleases.isUnsupported(clientHello, frame)) {
       // An answer keeps the client from reporting a request as in doubt.
       for (Request request : frame.getRequestsList()) {
@@ -181,7 +187,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       attachWorker(frame.getWorkerHello());
     }
     if (!closed) {
-      handleFrame(frame);
+      handleFrame(frame, validIndexes);
     }
   }
 
@@ -218,7 +224,13 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return relay != null && relay.relayRequest(request);
   }
 
-  private void handleFrame(ClientFrame frame) {
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost as much as validating.
+  public @Nullable CommandResult validateCommand(Command command) {
+    return command == validCommand ? null : CommandHandlers.validateCommand(command);
+  }
+
+  private void handleFrame(ClientFrame frame, BitSet validIndexes) {
     lastFrameMillis = service.getExpiryClock().readMillis(service.getNanoTime());
     service.onProbeFields(frame);
     if (diskMarks != null) {
@@ -243,9 +255,12 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       getOutput();
     }
 
-    for (Request request : frame.getRequestsList()) {
+    for (int index = 0; index < frame.getRequestsCount(); index++) {
+      Request request = frame.getRequests(index);
+      validCommand = validIndexes.get(index) ? request.getCommand() : null;
       service.getRequestHandler().handle(this, request);
     }
+    validCommand = null;
     for (long requestId : frame.getCancelledRequestIdsList()) {
       QueryExecution query = queriesByRequestId.get(requestId);
       if (query != null) {

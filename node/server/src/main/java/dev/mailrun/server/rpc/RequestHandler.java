@@ -254,7 +254,7 @@ public final class RequestHandler {
     if (!session.getPermissions().contains(permission)) {
       return createDenial(permission);
     }
-    return CommandHandlers.validateCommand(command);
+    return session.validateCommand(command);
   }
 
   private static @Nullable CommandResult checkQuery(ClientSession session, Query query) {
