@@ -225,8 +225,11 @@ public final class PartitionEngine {
     if (run == null || !run.hasHandlerWork()) {
       return null;
     }
+    int firstPosition = Tasks.getFirstPosition(run, cachedGeneration, cachedPosition);
+    Task prepared = handle.findPreparedTask(firstPosition);
+    handle.setPreparedTask(null);
     Task.Builder task =
-        Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition));
+        prepared == null ? Tasks.buildTask(run, firstPosition) : prepared.toBuilder();
     if (state.getContext().rules().storesCodecMarks()) {
       task.setUnmarkedEventCount(run.mailbox.getUnmarkedEventCount());
       if (task.hasInput() && !run.record.hasUnmarkedEventCount()) {
@@ -252,7 +255,26 @@ public final class PartitionEngine {
       return null;
     }
     int firstPosition = Tasks.getFirstPosition(run, cachedGeneration, cachedPosition);
-    return Tasks.createPrefetch(handle, run, firstPosition);
+    return handle.findPreparedTask(firstPosition) == null
+        ? Tasks.createPrefetch(handle, run, firstPosition)
+        : null;
+  }
+
+  /**
+   * Does ahead of {@link #buildTask} what depends only on the run, unless that needs a store read.
+   */
+  public void prepareTask(RunHandle handle, int cachedGeneration, int cachedPosition) {
+    Run run = handle.getRun();
+    if (run != null
+        && run.hasHandlerWork()
+        && createTaskPrefetch(handle, cachedGeneration, cachedPosition) == null) {
+      Task task =
+          Tasks.buildTask(run, Tasks.getFirstPosition(run, cachedGeneration, cachedPosition))
+              .build();
+      // Each history entry keeps its size, which dispatch needs.
+      var unused = task.getSerializedSize();
+      handle.setPreparedTask(task);
+    }
   }
 
   /** Returns a prefetch for {@link #query}, or null if the query needs no store read. */

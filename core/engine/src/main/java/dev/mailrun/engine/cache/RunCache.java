@@ -37,8 +37,11 @@ public final class RunCache {
   /** The heap of a dirty entry besides its stored record: its index entries and its growth. */
   private static final int DIRTY_OVERHEAD_BYTES = 1024;
 
-  /** Covers the runs between a send and its commit. Older ones belong to slow steps or queues. */
-  private static final int MAX_DECODED_RUNS = 256;
+  /**
+   * Covers a log entry, and the runs between a send and its commit. Older ones belong to slow steps
+   * or queues.
+   */
+  private static final int MAX_DECODED_RUNS = 512;
 
   private final KeyValueReader store;
   private final WriteBuffer writeBuffer;

@@ -15,6 +15,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Task;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -47,6 +48,9 @@ public final class RunHandle {
 
   /** Absent unless the run is in use; see {@link RunCache}. */
   private @Nullable Run run;
+
+  /** A task that was built from {@link #run} as it is now. */
+  private @Nullable Task preparedTask;
 
   private @Nullable IndexEntries indexEntries;
 
@@ -262,6 +266,7 @@ public final class RunHandle {
       cache.addDirty(this);
     }
     run = updatedRun;
+    preparedTask = null;
     encodingStale = updatedRun != null;
     if (updatedRun == null) {
       encoded = null;
@@ -291,21 +296,35 @@ public final class RunHandle {
   }
 
   /** Replaces the decoded run by its record. */
-  public void encodeRun() {
+  void encodeRun() {
     if (run == null) {
       return;
     }
     updateEncoding();
     mayHaveUnsealedItems = run.hasUnsealedItems();
     run = null;
+    preparedTask = null;
   }
 
-  private void updateEncoding() {
+  /** Encodes the changes of the decoded run, so that dropping it later takes no time. */
+  public void updateEncoding() {
     if (run != null && encodingStale) {
       encoded = run.encode();
       encodedHasExternalItems = run.hasExternalItems();
       encodingStale = false;
     }
+  }
+
+  /** Keeps a task of the decoded run until that changes or is dropped. */
+  public void setPreparedTask(@Nullable Task task) {
+    preparedTask = task;
+  }
+
+  /** Returns the prepared task if its history starts at {@code firstPosition}. */
+  public @Nullable Task findPreparedTask(int firstPosition) {
+    return preparedTask != null && preparedTask.getFirstPosition() == firstPosition
+        ? preparedTask
+        : null;
   }
 
   boolean isDecoded() {

@@ -100,6 +100,14 @@ final class PartitionDispatcher implements Leadership.Service {
     }
   }
 
+  @Override
+  public void prepareRunnable(RunHandle run) {
+    if (!assignments.isAssigned(run.getRunId())
+        && queuesByWorkflow.containsKey(run.getWorkflow())) {
+      router.prepareTask(run);
+    }
+  }
+
   private void requeue(Assignment assignment) {
     // A run that has made progress was released to let others pass, and so queues behind them.
     boolean wasReleased =

@@ -106,6 +106,15 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
     return leadership.getEngine().createTaskPrefetch(run, cached.generation(), cached.position());
   }
 
+  /** Prepares the task that the worker with the run's cached handler, or else any worker, gets. */
+  void prepareTask(RunHandle run) {
+    RunHints.CachedHandler cached = hints.getCachedHandler(run.getRunId());
+    leadership
+        .getEngine()
+        .prepareTask(
+            run, cached == null ? 0 : cached.generation(), cached == null ? 0 : cached.position());
+  }
+
   /** Builds the task of a run that has handler work. */
   Task.Builder buildTask(RunHandle run, WorkerSession worker, TaskToken token) {
     RunHints.CachedHandler cached = restrictTo(worker, hints.removeCachedHandler(run.getRunId()));

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Executes the commands of one committed entry, in order. It uses only the state of its partition
@@ -48,9 +49,11 @@ final class EntryExecution {
 
   /**
    * Executes every command before any is reported. It also does what the loop would otherwise do
-   * afterwards: it measures each result, and encodes each run from which no task will be built.
+   * afterwards: it measures each result, and encodes each run that has no handler work.
+   *
+   * @param prepareRunnable gets each other run, after its last command
    */
-  void executeAhead() {
+  void executeAhead(Consumer<RunHandle> prepareRunnable) {
     int count = entry.commands.getCount();
     Map<RunHandle, Integer> lastPositions = HashMap.newHashMap(count);
     for (int position = 0; position < count; position++) {
@@ -61,8 +64,13 @@ final class EntryExecution {
       executedAhead.add(executed);
       var _ = executed.result().getSerializedSize();
       RunHandle run = entry.commands.getRun(position);
-      if (lastPositions.remove(run, position) && run.getDueTime(Table.RUNNABLE) == Long.MAX_VALUE) {
-        run.encodeRun();
+      if (!lastPositions.remove(run, position)) {
+        continue;
+      }
+      if (run.getDueTime(Table.RUNNABLE) == Long.MAX_VALUE) {
+        run.updateEncoding();
+      } else {
+        prepareRunnable.accept(run);
       }
     }
   }

@@ -49,6 +49,12 @@ public final class Leadership {
      */
     void onDue(Table index, RunHandle run, long expiredDeadline);
 
+    /**
+     * May do work ahead of {@link #onDue} for a run that has handler work. It runs in the
+     * partition's job, so it must change nothing that partitions share, and cannot use the loop.
+     */
+    default void prepareRunnable(RunHandle run) {}
+
     /** Offers the flows that have due work to the scheduler, once per turn. */
     void poll();
 
@@ -267,6 +273,12 @@ public final class Leadership {
           .recordEntry(proposal.commands.getLiveCount(), proposal.proposedNanos, nowNanos);
     }
     return proposal;
+  }
+
+  void prepareRunnable(RunHandle run) {
+    for (Service service : services) {
+      service.prepareRunnable(run);
+    }
   }
 
   void handleEffects(RunHandle run, Command command, CommandEffects effects, long expiredDeadline) {

@@ -152,7 +152,7 @@ public final class Partition implements StateMachine.Reloadable {
         entry.commands.getCount(),
         () -> {
           executedEntry = beginExecution(entry);
-          executedEntry.executeAhead();
+          executedEntry.executeAhead(leadership == null ? _ -> {} : leadership::prepareRunnable);
         });
   }
 
