@@ -1,6 +1,7 @@
 package dev.mailrun.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.protocol.PartitionPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +66,26 @@ class ArchitectureTest {
         .resideOutsideOfPackage("dev.mailrun.engine.restore")
         .should()
         .callMethod(PartitionPolicy.class, "getStateMachineVersion")
+        .check(CLASSES);
+  }
+
+  /** The engines of a node's partitions run on several threads, and share their handlers. */
+  @Test
+  void theEngineSharesNoMutableFieldBetweenPartitions() {
+    fields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAnyPackage("dev.mailrun.engine..", "dev.mailrun.migration..")
+        .and()
+        .areDeclaredInClassesThat()
+        .resideOutsideOfPackages("..format..", "..proto..")
+        .and()
+        .areStatic()
+        .or()
+        .areDeclaredInClassesThat()
+        .areAssignableTo(CommandHandler.class)
+        .should()
+        .beFinal()
         .check(CLASSES);
   }
 

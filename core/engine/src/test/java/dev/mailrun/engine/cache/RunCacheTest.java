@@ -36,7 +36,7 @@ class RunCacheTest {
       partition.startRun("run-" + index).send("a", "r1");
     }
 
-    assertThat(handles).filteredOn(RunHandle::isDecoded).hasSize(256);
+    assertThat(handles).filteredOn(RunHandle::isDecoded).hasSize(512);
     assertThat(handles).allMatch(handle -> handle.getRun().mailbox.getEventCount() == 1);
   }
 }

@@ -333,6 +333,38 @@ class ClientSessionTest {
   }
 
   @Test
+  void theSocketLoopParsesNothingForAClientWithoutAToken() throws Exception {
+    permissions = Set.of();
+    byte[] frameWithMalformedRequest = {0x12, 0x01, (byte) 0xff};
+
+    session.decodeFrame(frameWithMalformedRequest).handle(connection);
+
+    assertThat(connection.frames.getLast().getRejection().getCode())
+        .isEqualTo(ResultCode.RESULT_CODE_UNAUTHENTICATED);
+  }
+
+  @Test
+  void aValidSendInADecodedFrameVouchesForNoOtherSend() throws Exception {
+    sendFrame(
+        ClientFrame.newBuilder()
+            .addRequests(Request.newBuilder().setCommand(TestCommands.createStart("run"))));
+    Command valid = TestCommands.createSend("run");
+    var invalidSend = valid.getSend().toBuilder().setName(LONGEST_NAME + "x");
+    var frame =
+        ClientFrame.newBuilder()
+            .addRequests(
+                Request.newBuilder().setId(1).setCommand(valid).addFollowingSends(invalidSend))
+            .addRequests(
+                Request.newBuilder().setId(2).setCommand(valid.toBuilder().setSend(invalidSend)));
+
+    session.decodeFrame(encodeWithLineage(frame)).handle(connection);
+    harness.advanceMillis(50);
+
+    assertThat(harness.appliedCommands).filteredOn(Command::hasSend).containsExactly(valid);
+    assertThat(listResultCodes()).contains(ResultCode.RESULT_CODE_INVALID_ARGUMENT);
+  }
+
+  @Test
   void frameWithTooManyRequestsOrAnOversizedHelloIsMalformed() {
     var hello = ClientHello.newBuilder().setAccessToken("x".repeat(1 << 20));
     List<Request> requests = Collections.nCopies(400_000, Request.getDefaultInstance());
