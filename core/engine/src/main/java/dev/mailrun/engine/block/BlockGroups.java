@@ -196,7 +196,8 @@ public final class BlockGroups {
   }
 
   private void closeGroup(BlockGroup.Builder group) {
-    if (group.getBlocksCount() > 0 && RecordCodec.hasJoinedFormat(record)) {
+    boolean isOneBlock = group.getBlocksCount() == 1 && group.getBlocks(0).hasLz4Content();
+    if (group.getBlocksCount() > 0 && !isOneBlock && RecordCodec.hasJoinedFormat(record)) {
       // Consecutive events are alike, so one block takes less space than several.
       HistoryBlock joined = HistoryBlocks.compressBlocks(group.getBlocksList());
       group.clearBlocks().addBlocks(joined);
