@@ -196,8 +196,7 @@ public final class BlockGroups {
   }
 
   private void closeGroup(BlockGroup.Builder group) {
-    boolean isOneBlock = group.getBlocksCount() == 1 && group.getBlocks(0).hasLz4Content();
-    if (group.getBlocksCount() > 0 && !isOneBlock && RecordCodec.hasJoinedFormat(record)) {
+    if (group.getBlocksCount() > 0 && RecordCodec.hasJoinedFormat(record)) {
       // Consecutive events are alike, so one block takes less space than several.
       HistoryBlock joined = HistoryBlocks.compressBlocks(group.getBlocksList());
       group.clearBlocks().addBlocks(joined);

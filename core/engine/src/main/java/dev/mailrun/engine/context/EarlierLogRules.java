@@ -148,11 +148,6 @@ public interface EarlierLogRules {
     return true;
   }
 
-  /** Returns whether each iteration of a loop with recorded state becomes a group of its own. */
-  default boolean appendsIterations() {
-    return true;
-  }
-
   /** Returns whether unread events leave the record in batches. */
   default boolean batchesBacklogs() {
     return true;

@@ -82,32 +82,10 @@ public final class Sealer {
     if (context.rules().usesJoinedFormat() && run.record.hasSealed()) {
       run.record.setFormatVersion(RecordCodec.JOINED_FORMAT);
     }
-    if (context.rules().appendsIterations() && isIterationComplete(run)) {
-      appendIteration(run);
-    }
     moveDueItems(run, false);
     if (isBacklogDue) {
       moveBacklog(run);
     }
-  }
-
-  /** Returns whether a loop with recorded state has suspended after an iteration worth a key. */
-  private static boolean isIterationComplete(Run run) {
-    return isSealable(run)
-        && run.record.getSkippedBoundsCount() > 0
-        && !run.hasHandlerWork()
-        && run.record.getSealedOrBuilder().getUnsealedBytes() >= run.limits.seal().blockBytes() / 4;
-  }
-
-  /** Writes the events, steps and state of an iteration once, which leaves only a head. */
-  private static void appendIteration(Run run) {
-    SealedState.Builder state = run.record.getSealedBuilder();
-    if (state.getPagedEventCount() == 0) {
-      state.setPageEventCount(Math.ceilDiv(run.limits.seal().pageEventCount(), 2));
-    }
-    run.history.keptEntries.removeSkipped(Scopes.getSkippedRanges(run));
-    sealBlock(run, loadEntries(run, false));
-    run.history.closeOpenGroup();
   }
 
   private static void moveBacklog(Run run) {

@@ -144,21 +144,6 @@ public class SealingTest {
     assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isGreaterThan(2);
   }
 
-  @Test
-  void iterationOfALoopWithStateIsWrittenOnceBesideASmallHead() {
-    TestRun run = startLoop(partition, 0);
-    for (int index = 0; index < 100; index++) {
-      run.send(createScan(index));
-      run.commit(createCommit(createLoopRecord(0), createEntry(createWait("scan"))));
-      if (index >= 2) {
-        assertThat(partition.callPinned("run", RunHandle::getEncodedSize)).isLessThan(1_024);
-      }
-    }
-    partition.writeCheckpoint();
-
-    assertThat(partition.store.getKeyCount(Table.PAYLOADS)).isEqualTo(99);
-  }
-
   /** Replicas may have different compressors, and must still write the same keys. */
   @Test
   void groupBoundariesDoNotDependOnTheCompressionRatio() {

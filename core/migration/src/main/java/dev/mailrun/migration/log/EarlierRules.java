@@ -143,11 +143,6 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
-  public boolean appendsIterations() {
-    return version >= 4;
-  }
-
-  @Override
   public boolean batchesBacklogs() {
     return version >= 4;
   }
