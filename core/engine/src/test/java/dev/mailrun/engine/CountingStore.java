@@ -49,6 +49,11 @@ public final class CountingStore implements KeyValueReader {
   }
 
   @Override
+  public Cursor openCursorAfter(Table table, byte[] endKey, long time) {
+    return store.openCursorAfter(table, endKey, time);
+  }
+
+  @Override
   public Cursor openCursor(Table table, byte[] endKey) {
     return store.openCursor(table, endKey);
   }

@@ -167,13 +167,23 @@ final class ArchiveScenario {
     }
   }
 
+  /** Each filter matches all runs, and takes another path through the archive. */
   private static void checkListing(Operator operator, List<ClosedRunProbe> probes) {
+    long minClosedAt =
+        probes.stream().mapToLong(p -> p.getOriginal().getRun().getClosedAt()).min().orElse(1);
+    checkListing(operator, probes, ListRuns.newBuilder().setLimit(7));
+    checkListing(operator, probes, ListRuns.newBuilder().setLimit(9).setWorkflow(WORKFLOW));
+    checkListing(operator, probes, ListRuns.newBuilder().setClosedAfter(minClosedAt - 1));
+  }
+
+  private static void checkListing(
+      Operator operator, List<ClosedRunProbe> probes, ListRuns.Builder filter) {
     Map<String, Consumer<Boolean>> checksByRunId = new LinkedHashMap<>();
     probes.forEach(p -> checksByRunId.put(p.getOriginal().getRun().getRunId(), p.beginListing()));
     List<String> runIds = new ArrayList<>();
     QueryResult page = QueryResult.getDefaultInstance();
     do {
-      var filter = ListRuns.newBuilder().setLimit(7).setCursor(page.getNextCursor());
+      filter.setCursor(page.getNextCursor());
       page = operator.executeQuery(Query.newBuilder().setListRuns(filter).build());
       page.getRunsList().stream().map(RunDescription::getRunId).forEach(runIds::add);
     } while (page.hasNextCursor());

@@ -23,9 +23,6 @@ public final class ArchiveRows {
 
   public static final int HEADER_BYTES = 1 + Long.BYTES;
 
-  /** A key of ARCHIVED_LABELS has its slot, and then the length of its label. */
-  public static final int LABEL_OFFSET = 2 * Short.BYTES;
-
   // No value of RUNS starts with one of the markers.
   private static final byte TOMBSTONE = 1;
   private static final byte PLAIN = 2;
@@ -88,14 +85,19 @@ public final class ArchiveRows {
   }
 
   /**
-   * Returns the length of the prefix by which {@code key} is looked up, or 0 if its table is only
-   * scanned.
+   * Returns the length of the prefix by which {@code key} is looked up, or 0 if it is shorter. In
+   * an index that prefix ends with a length-prefixed text: the label after the slot, or the
+   * workflow after the slot and the status.
    */
   public static int getLookupLength(Table table, byte[] key) {
-    return switch (table) {
-      case ARCHIVED_RUNS, ARCHIVED_HISTORIES -> key.length;
-      case ARCHIVED_LABELS -> LABEL_OFFSET + ByteBuffer.wrap(key).getChar(Short.BYTES);
-      default -> 0;
-    };
+    if (table == Table.ARCHIVED_RUNS || table == Table.ARCHIVED_HISTORIES) {
+      return key.length;
+    }
+    int textOffset = 2 * Short.BYTES + (table == Table.ARCHIVED_LABELS ? 0 : 1);
+    if (key.length < textOffset) {
+      return 0;
+    }
+    int length = textOffset + ByteBuffer.wrap(key).getChar(textOffset - Short.BYTES);
+    return length <= key.length ? length : 0;
   }
 }

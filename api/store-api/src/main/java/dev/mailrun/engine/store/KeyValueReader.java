@@ -1,6 +1,8 @@
 package dev.mailrun.engine.store;
 
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,11 @@ public interface KeyValueReader {
 
   /** Opens an unpositioned cursor over a consistent view of the keys below {@code endKey}. */
   Cursor openCursor(Table table, byte[] endKey);
+
+  /** Opens a cursor over a table of {@link ArchiveRows} that may omit rows up to {@code time}. */
+  default Cursor openCursorAfter(Table table, byte[] endKey, long time) {
+    return openCursor(table, endKey);
+  }
 
   /** Scans the rows of {@code tables} in {@code slots}. The reader must be a snapshot. */
   default RowScan scanRows(List<Table> tables, SlotRange slots) {
@@ -43,6 +50,16 @@ public interface KeyValueReader {
       byte[] found = getKey();
       return found.length >= prefixLength
           && Arrays.equals(found, 0, prefixLength, key, 0, prefixLength);
+    }
+
+    /**
+     * Returns a slot from {@code firstSlot} on before which no key is, at most {@link Slots#COUNT}.
+     * It may cost less than a seek, and leaves the cursor unpositioned.
+     */
+    default int skipEmptySlots(int firstSlot) {
+      return seek(Slots.encodeKeyPrefix(firstSlot))
+          ? ByteBuffer.wrap(getKey()).getChar()
+          : Slots.COUNT;
     }
 
     /** Moves to the next key, and returns whether one exists. */

@@ -33,6 +33,11 @@ public final class MergedCursor implements Cursor {
   }
 
   @Override
+  public int skipEmptySlots(int firstSlot) {
+    return Math.min(current.skipEmptySlots(firstSlot), other.skipEmptySlots(firstSlot));
+  }
+
+  @Override
   public long getBlockReadCount() {
     return current.getBlockReadCount() + other.getBlockReadCount();
   }

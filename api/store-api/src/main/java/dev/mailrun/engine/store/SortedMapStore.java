@@ -54,6 +54,13 @@ public final class SortedMapStore implements KeyValueReader {
     return new MapCursor(new TreeMap<>(getEntries(table).headMap(endKey, false)));
   }
 
+  @Override
+  public Cursor openCursorAfter(Table table, byte[] endKey, long time) {
+    var entries = new TreeMap<>(getEntries(table).headMap(endKey, false));
+    entries.values().removeIf(value -> ArchiveRows.getTime(value) <= time);
+    return new MapCursor(entries);
+  }
+
   private static final class MapCursor implements Cursor {
     private final NavigableMap<byte[], byte[]> entries;
     private Map.@Nullable Entry<byte[], byte[]> current;

@@ -71,6 +71,9 @@ public final class ArchiveLedger {
     if (archive.getHistoryTime() != 0) {
       recordHistory(archive.getHistoryTime());
     }
+    long lastTime = Math.max(archived.record.getStartedAt(), archived.record.getClosedAt());
+    state.setMaxTimeExcessMs(Math.max(state.getMaxTimeExcessMs(), lastTime - archive.getRunTime()));
+    horizons = createHorizons();
     state.setHighestStamp(
         Math.max(state.getHighestStamp(), archived.record.getHighestAnsweredStamp()));
   }
@@ -112,7 +115,8 @@ public final class ArchiveLedger {
 
   /** Adds the expiry since the last call. It must follow the rows of {@code batch}. */
   public void drainWrites(WriteBatch batch) {
-    if (!horizons.equals(drainedHorizons)) {
+    if (horizons.runTime() > drainedHorizons.runTime()
+        || horizons.historyTime() > drainedHorizons.historyTime()) {
       new ArchiveExpiry(slots, horizons.runTime(), horizons.historyTime()).addTo(batch);
       drainedHorizons = horizons;
     }
@@ -126,7 +130,9 @@ public final class ArchiveLedger {
 
   private ArchiveHorizons createHorizons() {
     return new ArchiveHorizons(
-        state.getRunsOrBuilder().getHorizon(), state.getHistoriesOrBuilder().getHorizon());
+        state.getRunsOrBuilder().getHorizon(),
+        state.getHistoriesOrBuilder().getHorizon(),
+        state.getMaxTimeExcessMs());
   }
 
   private static long getHistoryRetentionMillis(PartitionPolicy policy) {

@@ -29,16 +29,23 @@ public final class ArchivedIndexes {
   }
 
   /**
-   * Opens a cursor over the keys of {@code index}, with those of archived runs of some statuses.
+   * Opens a cursor over the keys of {@code index}, with those of the archived runs that have one of
+   * {@code statuses}. It may omit the archived rows up to {@code omittedTime}.
    */
   public static KeyValueReader.Cursor openCursor(
-      KeyValueReader snapshot, Table index, List<RunStatus> statuses, byte[] endKey) {
+      KeyValueReader snapshot,
+      Table index,
+      byte[] endKey,
+      List<RunStatus> statuses,
+      long omittedTime) {
     KeyValueReader.Cursor cursor = snapshot.openCursor(index, endKey);
     Set<Table> opened = EnumSet.noneOf(Table.class);
     for (RunStatus status : statuses) {
       Table table = findTable(index, status);
       if (table != null && opened.add(table)) {
-        cursor = new MergedCursor(cursor, snapshot.openCursor(table, endKey), () -> {});
+        cursor =
+            new MergedCursor(
+                cursor, snapshot.openCursorAfter(table, endKey, omittedTime), () -> {});
       }
     }
     return cursor;

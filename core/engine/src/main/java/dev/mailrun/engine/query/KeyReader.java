@@ -13,21 +13,22 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys of an index against a budget, and omits each seek whose result it knows. */
 final class KeyReader {
   private final KeyValueReader.Cursor cursor;
-  private final boolean hasLabels;
+  private final @Nullable Table scopeTable;
   private final ScanBudget budget;
 
-  /**
-   * Within its label, if any, the index has no key above this one and below {@link #currentKey}.
-   */
+  /** Within its scope, the index has no key above this one and below {@link #currentKey}. */
   private byte @Nullable [] gapStart;
 
   private byte @Nullable [] currentKey;
 
   private long chargedReadCount;
 
-  /** With {@code hasLabels}, each seek stays within its label, for which a store has filters. */
-  KeyReader(KeyValueReader.Cursor cursor, boolean hasLabels, ScanBudget budget) {
-    this.hasLabels = hasLabels;
+  /**
+   * Creates a reader whose seeks stay within the prefix by which {@code scopeTable} is looked up,
+   * unless that is null. The archive then skips the files that lack the label or the workflow.
+   */
+  KeyReader(KeyValueReader.Cursor cursor, @Nullable Table scopeTable, ScanBudget budget) {
+    this.scopeTable = scopeTable;
     this.cursor = cursor;
     this.budget = budget;
   }
@@ -45,15 +46,21 @@ final class KeyReader {
     return filterByPrefix(currentKey, prefix);
   }
 
-  /** Returns the first slot from {@code firstSlot} on that has a key, or {@link Slots#COUNT}. */
+  /** Returns a slot from {@code firstSlot} on that no key precedes, or {@link Slots#COUNT}. */
   int findUsedSlot(int firstSlot) {
+    if (scopeTable != null) {
+      budget.chargeSeek();
+      gapStart = null;
+      return cursor.skipEmptySlots(firstSlot);
+    }
     byte[] key = seekKey(Slots.encodeKeyPrefix(firstSlot));
     return key == null ? Slots.COUNT : RunKeys.decodeSlot(key);
   }
 
   private byte @Nullable [] seekKey(byte[] key) {
-    int scopeLength = hasLabels ? ArchiveRows.getLookupLength(Table.ARCHIVED_LABELS, key) : 0;
+    int scopeLength = scopeTable == null ? 0 : ArchiveRows.getLookupLength(scopeTable, key);
     if (gapStart == null
+        || (scopeTable != null && scopeLength == 0)
         || filterByPrefix(gapStart, Arrays.copyOf(key, scopeLength)) == null
         || Arrays.compareUnsigned(key, gapStart) <= 0
         || (currentKey != null && Arrays.compareUnsigned(key, currentKey) > 0)) {

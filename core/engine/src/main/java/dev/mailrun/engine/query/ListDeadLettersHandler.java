@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Lists the unacknowledged dead letters. */
 public final class ListDeadLettersHandler extends ListingHandler {
   @Override
-  protected Table selectIndex(Query query) {
-    return Table.DEAD_LETTERS;
+  protected KeyValueReader.Cursor openIndex(
+      KeyValueReader store, byte[] endKey, Query query, LogContext context) {
+    return store.openCursor(Table.DEAD_LETTERS, endKey);
   }
 
   @Override

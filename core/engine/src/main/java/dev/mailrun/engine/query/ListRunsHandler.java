@@ -5,6 +5,7 @@ import static dev.mailrun.engine.command.Checks.checkText;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.index.ArchivedIndexes;
 import dev.mailrun.engine.label.LabelChecks;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
@@ -15,7 +16,6 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Slots;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Lists or counts runs by a filter. */
@@ -41,8 +41,7 @@ public final class ListRunsHandler extends ListingHandler {
     check(getEndSlot(query) > filter.getCursor().getSlot(), "endSlot must follow the cursor");
   }
 
-  @Override
-  protected Table selectIndex(Query query) {
+  private static Table selectIndex(Query query) {
     ListRuns filter = Queries.getRunFilter(query);
     if (filter.getLabelsCount() > 0) {
       return Table.LABELS;
@@ -51,8 +50,15 @@ public final class ListRunsHandler extends ListingHandler {
   }
 
   @Override
-  protected List<RunStatus> listStatuses(Query query) {
-    return RunConditions.listStatuses(Queries.getRunFilter(query));
+  protected KeyValueReader.Cursor openIndex(
+      KeyValueReader store, byte[] endKey, Query query, LogContext context) {
+    ListRuns filter = Queries.getRunFilter(query);
+    // The rows of an archived run have the time of its end, or a later one.
+    long omittedTime =
+        Math.max(0, Math.max(filter.getStartedAfter(), filter.getClosedAfter()))
+            - context.horizons().maxTimeExcessMillis();
+    return ArchivedIndexes.openCursor(
+        store, selectIndex(query), endKey, RunConditions.listStatuses(filter), omittedTime);
   }
 
   @Override

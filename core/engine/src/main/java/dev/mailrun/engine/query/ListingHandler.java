@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.context.LogContext;
-import dev.mailrun.engine.index.ArchivedIndexes;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.RunKeys;
@@ -15,16 +14,13 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
-import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +62,7 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
     int endSlot = Math.min(slots.endSlot(), getEndSlot(query));
     byte[] nextKey;
     try (KeyValueReader.Cursor keys =
-        ArchivedIndexes.openCursor(
-            store, selectIndex(query), listStatuses(query), Slots.encodeKeyPrefix(endSlot))) {
+        openIndex(store, Slots.encodeKeyPrefix(endSlot), query, context)) {
       nextKey = fillPage(store, keys, startKey, endSlot, query, context, page);
     }
     if (nextKey != null) {
@@ -80,12 +75,8 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
     return page.build();
   }
 
-  protected abstract Table selectIndex(Query query);
-
-  /** Returns the statuses whose archived runs {@code query} may list. */
-  protected List<RunStatus> listStatuses(Query query) {
-    return List.of();
-  }
+  protected abstract KeyValueReader.Cursor openIndex(
+      KeyValueReader store, byte[] endKey, Query query, LogContext context);
 
   /** Returns the slot before which {@code query} ends, even if its partition does not. */
   protected int getEndSlot(Query query) {

@@ -6,6 +6,7 @@ import dev.mailrun.engine.index.ListingIndex;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.label.LabelIndex;
 import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.RunStatus;
@@ -42,11 +43,18 @@ final class RunListing {
 
   RunListing(ListRuns filter, KeyValueReader.Cursor cursor, ScanBudget budget, RunPage page) {
     this.filter = filter;
-    this.keys = new KeyReader(cursor, filter.getLabelsCount() > 0, budget);
+    this.keys = new KeyReader(cursor, selectScopeTable(filter), budget);
     this.budget = budget;
     this.page = page;
     statuses = RunConditions.listStatuses(filter);
     labels = new ArrayList<>(filter.getLabelsList().asByteStringList());
+  }
+
+  private static @Nullable Table selectScopeTable(ListRuns filter) {
+    if (filter.getLabelsCount() > 0) {
+      return Table.ARCHIVED_LABELS;
+    }
+    return filter.getWorkflow().isEmpty() ? null : Table.ARCHIVED_COMPLETIONS;
   }
 
   /** Returns the start key of the next page, or null once it has reached {@code endSlot}. */
@@ -91,8 +99,12 @@ final class RunListing {
         new PriorityQueue<StatusGroup>(
             (left, right) -> Arrays.compareUnsigned(left.position, right.position));
     List<byte[]> prefixes = listPrefixes(slot);
+    byte[] workflowStart = encodePosition(filter.getWorkflow(), 0);
+    boolean precedesWorkflow =
+        !filter.getWorkflow().isEmpty() && Arrays.compareUnsigned(startPosition, workflowStart) < 0;
     for (RunStatus status : statuses) {
-      var group = new StatusGroup(prefixes, status, startPosition);
+      var group =
+          new StatusGroup(prefixes, status, precedesWorkflow ? workflowStart : startPosition);
       if (group.seekRanges()) {
         groups.add(group);
       }
@@ -114,10 +126,7 @@ final class RunListing {
     DueIndex.Entry entry =
         DueIndex.decodeKey(KeyReader.joinKey(Slots.encodeKeyPrefix(slot), group.position));
     if (!filter.getWorkflow().isEmpty() && !entry.workflow().equals(filter.getWorkflow())) {
-      byte[] workflowStart = encodePosition(filter.getWorkflow(), 0);
-      boolean precedesWorkflow = Arrays.compareUnsigned(group.position, workflowStart) < 0;
-      group.position = workflowStart;
-      return precedesWorkflow;
+      return false;
     }
     if (filter.hasStartedAfter() && entry.dueTime() <= filter.getStartedAfter()) {
       group.position =

@@ -283,6 +283,24 @@ class ArchiveTest extends EngineTestBase {
     assertThat(target.store.dumpContents()).isEmpty();
   }
 
+  @Test
+  void timeFiltersFindARestoredRunThatClosedBeforeACorrection() {
+    partition.now += 100_000;
+    archiveRun(run, 1);
+    partition.correctTime(-90_000);
+    TestPartition target = mode.createPartition();
+    target.now = partition.now;
+
+    target.restoreRows(partition.exportRows(), PartitionEngine.STATE_MACHINE_VERSION);
+
+    for (TestPartition each : List.of(partition, target)) {
+      assertThat(each.listRunIds(ListRuns.newBuilder().setClosedAfter(START_TIME + 99_999)))
+          .containsExactly("order-17");
+      assertThat(each.listRunIds(ListRuns.newBuilder().setClosedAfter(START_TIME + 100_000)))
+          .isEmpty();
+    }
+  }
+
   private static StartRun.Builder createChildStart(long stamp) {
     return createStart("shipment").setParentRunId("parent").setDeliveryStamp(stamp);
   }

@@ -25,7 +25,7 @@ final class ArchiveKeys {
     return new byte[] {(byte) (storedKey[0] + 1)};
   }
 
-  /** Returns the length of the prefix that filters have, or 0 if they have none of this table. */
+  /** Returns the length of the prefix that filters have, or 0 if the key is shorter. */
   static int getLookupLength(byte[] storedKey) {
     for (Table table : ArchiveRows.TABLES) {
       if (table.getFormatId() == storedKey[0]) {

@@ -1,6 +1,7 @@
 package dev.mailrun.storage.archive;
 
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.storage.disk.Disk;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -94,7 +95,7 @@ final class ArchiveMaintenance {
   /** Drops the files that have no visible row, and begins the merges that are due. */
   void planWork(FileKind kind, boolean isDiskNearlyFull) {
     FileSet set = state.getLatest().getSet(kind);
-    Predicate<LiveFile> isExpired = live -> live.findLiveSlot(0, set.horizons()) < 0;
+    Predicate<LiveFile> isExpired = live -> live.findLiveSlot(0, Slots.COUNT, set.horizons()) < 0;
     List.copyOf(merges).stream()
         .filter(merge -> merge.kind == kind)
         .filter(

@@ -38,13 +38,18 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
   @Override
   public Cursor openCursor(Table table, byte[] endKey) {
     return ArchiveRows.isArchiveTable(table)
-        ? new TableCursor(table, endKey, () -> {})
+        ? new TableCursor(table, endKey, 0, () -> {})
         : inner.openCursor(table, endKey);
+  }
+
+  @Override
+  public Cursor openCursorAfter(Table table, byte[] endKey, long time) {
+    return new TableCursor(table, endKey, time, () -> {});
   }
 
   /** Opens a cursor over a table of the archive, whose closing closes this snapshot. */
   Cursor openOwningCursor(Table table, byte[] endKey) {
-    return new TableCursor(table, endKey, this::close);
+    return new TableCursor(table, endKey, 0, this::close);
   }
 
   /** The archive's rows come last, and their large values stay compressed. */
@@ -66,7 +71,7 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
           Table table = remainingTables.getFirst();
           boolean found;
           if (cursor == null) {
-            cursor = new TableCursor(table, Slots.encodeKeyPrefix(slots.endSlot()), () -> {});
+            cursor = new TableCursor(table, Slots.encodeKeyPrefix(slots.endSlot()), 0, () -> {});
             found = cursor.seek(Slots.encodeKeyPrefix(slots.firstSlot()));
           } else {
             found = cursor.next();
@@ -109,15 +114,19 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
 
   private final class TableCursor implements Cursor {
     private final Table table;
+    private final FileSet set;
     private final MergingCursor rows;
     private final Runnable onCursorClose;
 
     /** The prefix of the last seek, unless that was unfiltered. */
     private byte[] storedPrefix = {};
 
-    TableCursor(Table table, byte[] endKey, Runnable onCursorClose) {
+    TableCursor(Table table, byte[] endKey, long omittedTime, Runnable onCursorClose) {
       this.table = table;
-      this.rows = getSet(table).openCursor(StoreKeys.encodeKey(table, endKey), false);
+      FileSet whole = getSet(table);
+      Horizons horizons = whole.horizons().withTime(SlotRange.ALL, t -> Math.max(t, omittedTime));
+      this.set = whole.withHorizons(horizons);
+      this.rows = set.openCursor(StoreKeys.encodeKey(table, endKey), false);
       this.onCursorClose = onCursorClose;
     }
 
@@ -129,16 +138,21 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
 
     @Override
     public boolean seekInPrefix(byte[] key, int prefixLength) {
-      if (table != Table.ARCHIVED_LABELS
-          || prefixLength < ArchiveRows.LABEL_OFFSET
-          || prefixLength < ArchiveRows.getLookupLength(table, key)) {
+      int lookupLength = ArchiveRows.getLookupLength(table, key);
+      boolean isWholeKey = table == Table.ARCHIVED_RUNS || table == Table.ARCHIVED_HISTORIES;
+      if (isWholeKey || lookupLength == 0 || prefixLength < lookupLength) {
         return Cursor.super.seekInPrefix(key, prefixLength);
       }
       checkOpen();
       byte[] storedKey = StoreKeys.encodeKey(table, key);
       storedPrefix = Arrays.copyOf(storedKey, 1 + prefixLength);
-      long hash = KeyFilter.computeHash(storedKey, ArchiveKeys.getLookupLength(storedKey));
+      long hash = KeyFilter.computeHash(storedKey, 1 + lookupLength);
       return rows.seekFiltered(storedKey, hash) && isInPrefix();
+    }
+
+    @Override
+    public int skipEmptySlots(int firstSlot) {
+      return set.skipEmptySlots(table, firstSlot);
     }
 
     @Override

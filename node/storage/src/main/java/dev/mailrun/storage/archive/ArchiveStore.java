@@ -212,11 +212,11 @@ public final class ArchiveStore implements StateStore {
    *
    * @param rows at least one put, ordered by the format ID of the table and by key. They are all of
    *     ARCHIVED_HISTORIES, or none is
-   * @param runCount sizes the filter
+   * @param keyCount sizes the filter: the runs, and the labels and workflows of each slot
    */
-  public PreparedFile prepareFile(RowScan rows, long runCount) {
+  public PreparedFile prepareFile(RowScan rows, long keyCount) {
     Mutation row = requireNonNull(rows.readRow(), "a file needs a row");
-    ArchiveFileWriter writer = maintenance.createWriter(FileKind.forTable(row.table()), runCount);
+    ArchiveFileWriter writer = maintenance.createWriter(FileKind.forTable(row.table()), keyCount);
     try (var valueCompressor = new Compressor()) {
       for (; row != null; row = rows.readRow()) {
         writer.addRow(

@@ -2,6 +2,7 @@ package dev.mailrun.storage.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ final class FileCursor implements RowSource {
     boolean isAtRow = false;
     while (key != null && Arrays.compareUnsigned(key, endKey) < 0) {
       int slot = ArchiveKeys.getSlot(key);
-      liveSlot = slot == liveSlot ? slot : live.findLiveSlot(slot, horizons);
+      liveSlot = slot == liveSlot ? slot : live.findLiveSlot(slot, Slots.COUNT, horizons);
       if (liveSlot != slot) {
         key =
             liveSlot < 0

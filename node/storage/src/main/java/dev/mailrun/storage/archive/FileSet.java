@@ -2,10 +2,12 @@ package dev.mailrun.storage.archive;
 
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.storage.MemoryTree;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,22 @@ record FileSet(
     sources.add(new StagedRows(sealing));
     files.reversed().forEach(live -> sources.add(new FileCursor(live, horizons, storedEndKey)));
     return new MergingCursor(sources, horizons, storedEndKey, keepsTombstones);
+  }
+
+  /** Returns a lower bound of the next slot with a row of {@code table}, without a read. */
+  int skipEmptySlots(Table table, int firstSlot) {
+    int slot = Slots.COUNT;
+    for (MemoryTree tree : Arrays.asList(staged, sealing)) {
+      MemoryTree node = MemoryTree.findCeiling(tree, StoreKeys.encodeSlotStart(table, firstSlot));
+      if (node != null && node.key[0] == table.getFormatId()) {
+        slot = Math.min(slot, ArchiveKeys.getSlot(node.key));
+      }
+    }
+    for (int index = files.size() - 1; index >= 0 && slot > firstSlot; index--) {
+      int liveSlot = files.get(index).findLiveSlot(firstSlot, slot, horizons);
+      slot = liveSlot < 0 ? slot : liveSlot;
+    }
+    return slot;
   }
 
   long sumFileBytes() {

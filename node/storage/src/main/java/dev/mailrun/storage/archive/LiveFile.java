@@ -39,10 +39,14 @@ final class LiveFile {
     return !deletedSlots.get(slot);
   }
 
-  /** Returns the first slot from {@code firstSlot} on with an unexpired row, or -1. */
-  int findLiveSlot(int firstSlot, Horizons horizons) {
+  /**
+   * Returns the first slot from {@code firstSlot} to before {@code endSlot} with an unexpired row,
+   * or -1.
+   */
+  int findLiveSlot(int firstSlot, int endSlot, Horizons horizons) {
     SlotSummary summary = file.summary;
-    for (int index = summary.findCeiling(firstSlot); index < summary.getCount(); index++) {
+    int endIndex = summary.findCeiling(endSlot);
+    for (int index = summary.findCeiling(firstSlot); index < endIndex; index++) {
       int slot = summary.getSlot(index);
       if (!deletedSlots.get(slot) && summary.getMaxTime(index) > horizons.getTime(slot)) {
         return slot;

@@ -274,6 +274,29 @@ class ArchiveStoreTest {
   }
 
   @Test
+  void seeksReadNoFileThatIsTooOldOrLacksTheWorkflow() {
+    for (int index = 0; index < 2_000; index++) {
+      var batch = new WriteBatch();
+      String hex = "%04x04000161%04x".formatted(index % SLOT_COUNT, index);
+      putRow(batch, new Key(Table.ARCHIVED_COMPLETIONS, hex), new byte[0]);
+      store.write(batch);
+    }
+    flushUntilIdle();
+
+    try (StateStore.Snapshot snapshot = store.openSnapshot();
+        var all = snapshot.openCursor(Table.ARCHIVED_COMPLETIONS, END_KEY);
+        var none = snapshot.openCursorAfter(Table.ARCHIVED_COMPLETIONS, END_KEY, time);
+        var last = snapshot.openCursorAfter(Table.ARCHIVED_COMPLETIONS, END_KEY, time - 1)) {
+      assertThat(all.seekInPrefix(HEX.parseHex("000304000162"), 6)).isFalse();
+      assertThat(none.seek(new byte[0])).isFalse();
+      assertThat(all.getBlockReadCount() + none.getBlockReadCount()).isZero();
+      assertThat(all.seekInPrefix(HEX.parseHex("000304000161"), 6)).isTrue();
+      assertThat(last.seek(new byte[0])).isTrue();
+      assertThat(HEX.formatHex(last.getKey())).isEqualTo("00070400016107cf");
+    }
+  }
+
+  @Test
   void everyDamagedByteIsDetectedBeforeItIsUsed() {
     writeRuns(0, 24);
     flushUntilIdle();
@@ -413,11 +436,15 @@ class ArchiveStoreTest {
     return batch;
   }
 
-  /** The keys of all tables have the form of those with a label. */
   private Key drawKey() {
+    return drawKey(ArchiveRows.TABLES.get(random.nextInt(ArchiveRows.TABLES.size())));
+  }
+
+  /** All but the last byte is the label, or the status and the workflow. */
+  private Key drawKey(Table table) {
     return new Key(
-        ArchiveRows.TABLES.get(random.nextInt(ArchiveRows.TABLES.size())),
-        "%04x0001%02x%02x"
+        table,
+        (table == Table.ARCHIVED_LABELS ? "%04x0001%02x%02x" : "%04x040001%02x%02x")
             .formatted(random.nextInt(SLOT_COUNT), 85 * random.nextInt(4), random.nextInt(3)));
   }
 
@@ -508,10 +535,16 @@ class ArchiveStoreTest {
     for (Table table : ArchiveRows.TABLES) {
       try (var cursor = reader.openCursor(table, END_KEY)) {
         for (int count = 0; count < 10; count++) {
-          var key = new Key(table, drawKey().hex());
+          Key key = drawKey(table);
           assertThat(formatValue(reader.get(table, key.toBytes()))).isEqualTo(rows.get(key));
           Key ceiling = rows.subMap(key, true, new Key(table, "ff"), false).ceilingKey(key);
-          String prefix = random.nextBoolean() ? "" : key.hex().substring(0, 10);
+          String prefix =
+              random.nextBoolean() ? "" : key.hex().substring(0, key.hex().length() - 2);
+          Key next = rows.ceilingKey(new Key(table, key.hex().substring(0, 4)));
+          assertThat(cursor.skipEmptySlots(key.getSlot()))
+              .isBetween(
+                  key.getSlot(),
+                  next != null && next.table() == table ? next.getSlot() : Slots.COUNT);
           boolean found =
               prefix.isEmpty()
                   ? cursor.seek(key.toBytes())

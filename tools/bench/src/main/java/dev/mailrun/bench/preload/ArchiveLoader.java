@@ -110,6 +110,7 @@ final class ArchiveLoader {
   private static ArchiveStore.PreparedFile prepareFile(
       ArchiveStore store, RunSeries runs, FilePlan plan) {
     int[][] indexesBySlot = runs.groupIndexesBySlot(plan.firstIndex, plan.endIndex);
+    long runCount = (long) plan.endIndex - plan.firstIndex;
     var rows = new ArrayDeque<WriteBatch.Mutation>();
     PrimitiveIterator.OfInt parts = IntStream.range(0, plan.tables.size() * Slots.COUNT).iterator();
     return store.prepareFile(
@@ -125,6 +126,6 @@ final class ArchiveLoader {
           }
           return rows.poll();
         },
-        plan.endIndex - plan.firstIndex);
+        runCount + Math.min(runCount, 2L * Slots.COUNT));
   }
 }
