@@ -171,6 +171,10 @@ A handler saw an event and then a timeout for the same wait.
 | Marks in every frame | 3 KB a frame with 48 nodes | No |
 | Marks in every frame within a budget of 500 marks a second | Under load only some clients get each mark. Some client gets one every 6 ms with three nodes, and every 0.1 s with 48 | Yes |
 
+`storm` seed 5556 then lost a send in the same way, but its answer had gone to the restored node's own HTTP server. No reachable holder had a later mark,
+which is the documented assumption, and only a second fsync in each commit (`witness-dir`) closes it. The fault now waits for an answer to an SDK client
+when it restores the volume. The state file still loses its last writes, and the other faults still follow any answer.
+
 ### State files from another branch
 
 The file assumed that a node has one history. It has two once a copy runs, and intact directories were then declared lost:

@@ -169,16 +169,22 @@ public final class FaultSchedule {
         random.nextBoolean()
             ? inject(FaultKind.SLOW_DISK, sharedNode, Duration.ofSeconds(4))
             : () -> {});
+    FaultKind kind = faults.draw(SHARED_NODE_FAULTS);
     Runnable switchOver =
         () -> {
           for (SimulatedNode holder : nodes.subList(minorityCount, 2 * minorityCount)) {
             inject(FaultKind.ISOLATE_NODE, holder, duration.plusSeconds(2));
           }
-          inject(faults.draw(SHARED_NODE_FAULTS), sharedNode, Duration.ofMillis(10));
+          inject(kind, sharedNode, Duration.ofMillis(10));
           reconnectActions.forEach(Runnable::run);
         };
+    // A rollback is detectable only if a holder of a later mark survives. The state file may lose
+    // its last marks with the power, and an HTTP sender holds none.
     scheduler.schedule(
-        DURATIONS.get(1).draw(random), () -> clients.onNextAcceptance(_ -> switchOver.run()));
+        DURATIONS.get(1).draw(random),
+        kind == FaultKind.RESTORED_VOLUME
+            ? () -> clients.onNextSdkAcceptance(switchOver)
+            : () -> clients.onNextAcceptance(_ -> switchOver.run()));
   }
 
   /** Crashes the first node that reaches a random stage of a split or move. */
