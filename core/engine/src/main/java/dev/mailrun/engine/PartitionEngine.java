@@ -261,11 +261,13 @@ public final class PartitionEngine {
   }
 
   /**
-   * Does ahead of {@link #buildTask} what depends only on the run, unless that needs a store read.
+   * Does ahead of {@link #buildTask} what depends only on the run, unless that needs a store read,
+   * or a restore may not have loaded all of the run yet.
    */
   public void prepareTask(RunHandle handle, int cachedGeneration, int cachedPosition) {
     Run run = handle.getRun();
     if (run != null
+        && !isRestoring()
         && run.hasHandlerWork()
         && createTaskPrefetch(handle, cachedGeneration, cachedPosition) == null) {
       Task task =

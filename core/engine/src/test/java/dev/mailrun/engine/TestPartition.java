@@ -199,7 +199,7 @@ public final class TestPartition {
     applyRestoreStep("any", step.setAction(RestoreAction.RESTORE_ACTION_FINISH).clearRow());
   }
 
-  private void applyRestoreStep(String runId, RestoreStep.Builder step) {
+  void applyRestoreStep(String runId, RestoreStep.Builder step) {
     assertThat(getRun(runId).apply(Command.newBuilder().setRestore(step)).getCode())
         .isEqualTo(RESULT_CODE_OK);
   }
