@@ -126,6 +126,7 @@ final class KeyScenarios {
           return !scenario.audit.hasKeyRows();
         },
         SHORT_RETENTION.multipliedBy(6));
+    scenario.audit.checkAbsentRecords();
   }
 
   /** Restores a backup from the middle of the load, and repeats all requests there. */

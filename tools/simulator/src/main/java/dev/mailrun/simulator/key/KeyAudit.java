@@ -5,6 +5,7 @@ import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DeadLetter;
+import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.GetEvent;
 import dev.mailrun.protocol.KeyDescription;
 import dev.mailrun.protocol.Keys;
@@ -13,7 +14,9 @@ import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ReadKeyReferences;
 import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
@@ -91,7 +94,55 @@ public final class KeyAudit {
             throw new Violation("KEY-" + rule, violation.get());
           }
         });
+    checkRecords(letters);
     resolveDeadLetters(letters);
+  }
+
+  /** The record of a key shows its dead letters as events, and is otherwise no run. */
+  private void checkRecords(List<DeadLetter> letters) {
+    if (!letters.isEmpty()) {
+      DeadLetter letter = letters.getLast();
+      long sequence = letter.getEvent().getSequence();
+      if (listEvents(letter.getRunId()).size() < sequence
+          || !readPayload(letter.getRunId(), sequence).equals(expectPayload(letter))) {
+        throw new Violation("KEY-DEAD-LETTERS", "the events of its record differ from " + letter);
+      }
+    }
+    List<ResultCode> codes = new ArrayList<>();
+    for (String key : KeyWorkload.KEYS) {
+      String recordId = Keys.formatRecordId(key);
+      operator.submitQuery(
+          Query.newBuilder()
+              .setRunId(recordId)
+              .setDescribe(DescribeRun.getDefaultInstance())
+              .build(),
+          result -> codes.add(result.getCode()));
+      operator.submitCommand(createTermination(recordId), result -> codes.add(result.getCode()));
+    }
+    cluster.waitUntil("the records have answered", operator::isIdle, Operator.TIMEOUT);
+    if (!codes.stream().allMatch(ResultCode.RESULT_CODE_RUN_NOT_FOUND::equals)) {
+      throw new Violation("KEY-RECORDS", "requests for runs were answered " + codes);
+    }
+  }
+
+  private static Command createTermination(String runId) {
+    return Command.newBuilder()
+        .setRunId(runId)
+        .setTerminate(TerminateRun.getDefaultInstance())
+        .build();
+  }
+
+  /** Checks that a key without a record is empty, and that an absent run holds no key. */
+  public void checkAbsentRecords() {
+    var question = ReadKeyReferences.newBuilder().setKey(KeyWorkload.KEYS.getFirst());
+    question.getMemberBuilder().setRunId("absent").setInstanceId(1).setClaimId(1);
+    QueryResult answer =
+        operator.executeQuery(
+            Query.newBuilder().setRunId("absent").setReadKeyReferences(question).build());
+    if (!answer.getReceiver().getKey().hasHandover()
+        || !KeyWorkload.KEYS.stream().allMatch(this::isEmpty)) {
+      throw new Violation("KEY-RECORDS", "an absent key is in use, or a claimant gets " + answer);
+    }
   }
 
   private static KeyHistory.EventId identifyEvent(MailboxEvent event) {
@@ -152,12 +203,7 @@ public final class KeyAudit {
       throw new Violation(
           "KEY-DEAD-LETTERS", "the re-send of " + first + " or an acknowledgement had no effect");
     }
-    operator.executeCommands(
-        Stream.of(
-            Command.newBuilder()
-                .setRunId(RECEIVER_ID)
-                .setTerminate(TerminateRun.getDefaultInstance())
-                .build()));
+    operator.executeCommands(Stream.of(createTermination(RECEIVER_ID)));
   }
 
   private String readPayload(String runId, long sequence) {
