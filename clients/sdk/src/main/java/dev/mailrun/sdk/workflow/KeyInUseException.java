@@ -10,7 +10,10 @@ public final class KeyInUseException extends TerminalException {
 
   /** Creates the exception from the recorded refusal. */
   public KeyInUseException(String key) {
-    super("key \"" + key + "\" is in use");
+    super(
+        "key \""
+            + key
+            + "\" is in use: a claim excludes other claims, and all subscriptions, also the run's own");
     this.key = key;
   }
 

@@ -116,6 +116,7 @@ public final class KeyQueue {
 
   /** Adds a dead letter with a copy of the payload of a queued event. Returns its quota bytes. */
   static long addDeadLetter(Run key, StoredEvent.Builder letter) {
+    KeyReferences.recordDeadLetter(key, letter.getReferenceId());
     letter
         .setReferenceId(Keys.formatReference(Keys.removePrefix(key.runId), letter.getReferenceId()))
         .setPayload(key.payloads.store(key.payloads.load(letter.getPayload())));

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reference IDs that a key deduplicates itself: those of queued events, and those of the
- * holders before the last. Each is kept for the run retention.
+ * holders before the last. Each is kept for the run retention, and for another whenever the key
+ * still has its event.
  */
 public final class KeyReferences {
-  private static final int MAX_DELETED_COUNT = 256;
+  private static final int MAX_EXPIRED_COUNT = 256;
 
   private KeyReferences() {}
 
@@ -49,6 +50,7 @@ public final class KeyReferences {
         send.getReferenceId(),
         KeyReference.newBuilder()
             .setEvent(digest)
+            .setQueueEnd(key.record.getKeyRecordOrBuilder().getEndEvent())
             .setSubscriberCount(Subscribers.countSubscribers(key)));
     addBatch(
         key,
@@ -75,7 +77,7 @@ public final class KeyReferences {
     }
   }
 
-  /** Records that {@code holder} has stored a queued event, unless its reference ID has expired. */
+  /** Records that {@code holder} has stored a queued event. */
   static void recordHolder(Run key, String referenceId, KeyMember holder, long sequence) {
     KeyReference reference = findReference(key, referenceId);
     if (reference != null) {
@@ -83,29 +85,57 @@ public final class KeyReferences {
     }
   }
 
-  /** Deletes a bounded number of the reference IDs that have expired at {@code now}. */
+  static void recordDeadLetter(Run key, String referenceId) {
+    KeyReference reference = findReference(key, referenceId);
+    if (reference != null && !reference.getHasDeadLetter()) {
+      putReference(key, referenceId, reference.toBuilder().setHasDeadLetter(true));
+    }
+  }
+
+  /** Deletes or renews a bounded number of the reference IDs that have expired at {@code now}. */
   static void deleteExpired(Run key, long now, LogContext context) {
     KeyRecord.Builder state = key.record.getKeyRecordBuilder();
-    int deletedCount = 0;
+    int expiredCount = 0;
+    ReferenceBatch.Builder renewed = ReferenceBatch.newBuilder();
     while (!isEmpty(key) && state.getReferencesDueAt() <= now) {
       ReferenceBatch batch =
           StoredMessages.parse(
               ReferenceBatch.parser(),
               key.items.get(RunItems.Kind.KEY_REFERENCE_BATCH, state.getFirstBatch()));
       long expiryTime = computeExpiryTime(batch, context);
-      if (expiryTime > now || deletedCount >= MAX_DELETED_COUNT) {
+      if (expiryTime > now || expiredCount >= MAX_EXPIRED_COUNT) {
         state.setReferencesDueAt(expiryTime);
-        return;
+        break;
       }
       for (String referenceId : batch.getReferenceIdsList()) {
-        key.items.delete(RunItems.Kind.KEY_REFERENCE, referenceId);
+        if (mayHaveEvent(key, referenceId)) {
+          renewed.addReferenceIds(referenceId);
+        } else {
+          key.items.delete(RunItems.Kind.KEY_REFERENCE, referenceId);
+        }
       }
-      deletedCount += batch.getReferenceIdsCount();
+      expiredCount += batch.getReferenceIdsCount();
       // An outbox that lacks the answer must not queue its event again.
       KeyRecords.raiseFence(key, batch.getDeliveryStamp());
       key.items.delete(RunItems.Kind.KEY_REFERENCE_BATCH, state.getFirstBatch());
       state.setFirstBatch(state.getFirstBatch() + 1);
     }
+    if (renewed.getReferenceIdsCount() > 0) {
+      addBatch(key, renewed, context);
+    }
+  }
+
+  /** Returns whether the event of {@code referenceId} is queued, or may be an open dead letter. */
+  private static boolean mayHaveEvent(Run key, String referenceId) {
+    KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
+    boolean hasDeadLetters = key.record.getDeadLetterCount() > 0;
+    KeyReference reference =
+        hasDeadLetters || state.getFirstEvent() < state.getEndEvent()
+            ? findReference(key, referenceId)
+            : null;
+    return reference != null
+        && (reference.getQueueEnd() > state.getFirstEvent()
+            || (hasDeadLetters && reference.getHasDeadLetter()));
   }
 
   private static void addBatch(Run key, ReferenceBatch.Builder batch, LogContext context) {

@@ -12,6 +12,7 @@ import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeliverKeyEvents;
 import dev.mailrun.protocol.KeyAnswer;
 import dev.mailrun.protocol.Keys;
@@ -72,19 +73,24 @@ public final class DeliverKeyEventsHandler extends RunCommandHandler {
         KeyAnswer.newBuilder().setHasLeft(membership == null).setClosedAt(run.record.getClosedAt());
     for (MailboxEvent event : delivery.getEventsList()) {
       SendEvent send = createSend(delivery, event);
-      if (event.getSequence() < position) {
-        answer.addSequences(run.mailbox.findSequence(send.getReferenceId()));
-      } else {
-        position = event.getSequence() + 1;
-        answer.addSequences(
-            Sends.applySend(run, Command.newBuilder().setSend(send).build(), false, context)
-                .getSequence());
-      }
+      boolean isDecided = event.getSequence() < position;
+      position = Math.max(position, event.getSequence() + 1);
+      answer.addSequences(
+          isDecided && run.mailbox.findSequence(send.getReferenceId()) == 0
+              ? 0
+              : storeEvent(run, send, context));
     }
     if (membership != null && position != firstPosition) {
       Memberships.setMembership(run, membership.toBuilder().setQueuePosition(position));
     }
     return new Outcome(RunResults.OK.toBuilder().setKey(answer).build(), position != firstPosition);
+  }
+
+  /** Returns 0 for a refusal. The run may have a reference ID that the key has forgotten. */
+  private static long storeEvent(Run run, SendEvent send, LogContext context) {
+    CommandResult result =
+        Sends.applySend(run, Command.newBuilder().setSend(send).build(), false, context);
+    return result.getConflict() ? 0 : result.getSequence();
   }
 
   private static SendEvent createSend(DeliverKeyEvents delivery, MailboxEvent event) {

@@ -179,6 +179,39 @@ class ClaimTest extends KeyTestBase {
   }
 
   @Test
+  void referenceIdLastsAsLongAsItsQueuedEventOrDeadLetter() {
+    partition.setPolicy(
+        partition.engine.getPolicy().toBuilder().setKeyBufferTimeoutMs(2 * RETENTION_MILLIS));
+    send("a", true);
+    advanceTime(RETENTION_MILLIS);
+    assertThat(send("a", false)).isEqualTo("DUPLICATE");
+    advanceTime(RETENTION_MILLIS);
+    assertThat(listDeadLetters()).containsExactly("a");
+    advanceTime(RETENTION_MILLIS);
+    assertThat(send("a", false)).isEqualTo("DUPLICATE");
+
+    partition.getRun(RECORD_ID).acknowledge(1);
+    advanceTime(RETENTION_MILLIS);
+
+    assertThat(send("a", false)).isEqualTo("KEY_NOT_FOUND");
+  }
+
+  @Test
+  void eventInDoubtOutlastsItsTimeout() {
+    send("a", true);
+    begin(run, KEY_OPERATION_CLAIM);
+    step(run);
+    partition.apply(listDeliveries().getFirst().command());
+
+    partition.now += BUFFER_TIMEOUT_MILLIS;
+    partition.apply(KeyDelivery.createMaintenance(RECORD_ID, List.of()));
+    serveKey();
+
+    assertThat(listReferenceIds(run)).containsExactly("a");
+    assertThat(listDeadLetters()).isEmpty();
+  }
+
+  @Test
   void eventThatAPurgedClaimantMayHaveStoredNeedsForce() {
     send("a", true);
     begin(run, KEY_OPERATION_CLAIM);

@@ -38,6 +38,34 @@ class SubscriptionTest extends KeyTestBase {
   }
 
   @Test
+  void subscriptionWaitsForBufferedEvents() {
+    send("a", true);
+    begin(run, KEY_OPERATION_SUBSCRIBE);
+
+    assertThat(step(run).getCode()).isEqualTo(RESULT_CODE_UNAVAILABLE);
+    serveKey();
+    assertThat(step(run).getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
+  void otherEventUnderAnExpiredReferenceIdBecomesADeadLetter() {
+    perform(run, KEY_OPERATION_SUBSCRIBE);
+    send("a", false);
+    send("b", false);
+    serveKey();
+    advanceTime(RETENTION_MILLIS);
+    Command.Builder other = route("a", false).toBuilder();
+    other.getSendBuilder().setName("other");
+
+    assertThat(format(follow(other.build()))).isEqualTo("QUEUED");
+    assertThat(send("b", false)).isEqualTo("QUEUED");
+    serveKey();
+
+    assertThat(listReferenceIds(run)).containsExactly("a", "b");
+    assertThat(listDeadLetters()).containsExactly("a " + run.runId());
+  }
+
+  @Test
   void releaseWaitsForEarlierEvents() {
     perform(run, KEY_OPERATION_SUBSCRIBE);
     send("a", false);
