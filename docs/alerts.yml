@@ -87,6 +87,16 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has less than 2 GiB of free disk"}
+      - alert: MailrunBackupBehind
+        expr: max(mailrun_backup_behind) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: No backup of the last two intervals can be restored; see 'mailrun cluster status'}
+      - alert: MailrunBackupFailing
+        expr: max(mailrun_backup_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: Backups or their pruning keep failing; see 'mailrun cluster status'}
       - alert: MailrunCertificateExpiring
         expr: min(mailrun_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: warning}

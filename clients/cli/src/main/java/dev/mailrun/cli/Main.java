@@ -2,6 +2,7 @@ package dev.mailrun.cli;
 
 import dev.mailrun.bench.BenchCommand;
 import dev.mailrun.cli.client.BackupCommand;
+import dev.mailrun.cli.client.BackupsCommand;
 import dev.mailrun.cli.client.ClusterCommand;
 import dev.mailrun.cli.client.CountCommand;
 import dev.mailrun.cli.client.DeadLettersCommand;
@@ -81,6 +82,7 @@ public final class Main {
           new Subcommand("dead-letters", DeadLettersCommand.class),
           new Subcommand("cluster", ClusterCommand.class),
           new Subcommand("backup", BackupCommand.class),
+          new Subcommand("backups", BackupsCommand.class),
           new Subcommand("restore", RestoreCommand.class),
           new Subcommand("fork", ForkCommand.class),
           new Subcommand("confirm-disk", ConfirmDiskCommand.class),

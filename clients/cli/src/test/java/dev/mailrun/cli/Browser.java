@@ -71,7 +71,7 @@ final class Browser implements AutoCloseable {
     return options;
   }
 
-  private static Optional<File> findProgram(String name) {
+  static Optional<File> findProgram(String name) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
         .map(directory -> new File(directory, name))
         .filter(File::canExecute)

@@ -27,7 +27,8 @@ class OperatorInterfaceTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(directory, 1, 1);
+    Path backups = Files.createDirectory(directory.resolve("backups"));
+    cluster = TestCluster.start(directory, 1, 1, "--backup-location=" + backups);
     http = cluster.getHttp(0);
   }
 
@@ -319,6 +320,16 @@ class OperatorInterfaceTest {
     contract.check(http.requestWithRetry("DELETE", "/v1/backups/b", ""), 200);
     contract.check(http.post("/v1/restores/b/slots/0/abort", ""), 200);
     contract.check(http.post("/v1/restores/b/chunks", "not a chunk"), 400);
+    TestCluster.waitUntil(
+        "a backup is published",
+        () -> http.get("/v1/stored-backups").json().at("/backups/0").isObject());
+    TestHttp.Reply listed = http.get("/v1/stored-backups");
+    contract.check(listed, 200);
+    String backup = "/v1/stored-backups/" + listed.json().at("/backups/0/backupId").asText();
+    contract.check(http.get(backup), 200);
+    contract.check(http.get("/v1/stored-backups/absent"), 404);
+    contract.check(http.post(backup + "/ranges/0?verifyOnly=true", ""), 200);
+    contract.check(http.post(backup + "/ranges/99999", ""), 400);
   }
 
   @Test

@@ -24,6 +24,7 @@ import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.StateMachine;
 import dev.mailrun.replication.host.DiskVerifier;
 import dev.mailrun.replication.host.ReplicaHost;
+import dev.mailrun.server.backup.BackupService;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerDiscovery;
 import dev.mailrun.server.environment.NodeEnvironment;
@@ -82,6 +83,7 @@ public final class Node {
   private final ClientService clientService;
   private final ClusterClient client;
   private final WorkerDiscovery workerDiscovery;
+  private final BackupService backups;
   private PartitionPolicy policy;
   private @Nullable ReplicaHost replicaHost;
   private long mapVersion;
@@ -152,6 +154,7 @@ public final class Node {
     workerDiscovery =
         new WorkerDiscovery(
             environment.loop(), environment.random(), member.getMessenger(), dispatcher);
+    backups = new BackupService(environment, member, partitions, client, this::openBackupSession);
   }
 
   /**
@@ -173,6 +176,7 @@ public final class Node {
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
     new IndexGauges(partitions).start();
     workerDiscovery.start();
+    backups.start();
     checkFreeDiskSpace();
     member.addMapListener(this::adoptMap);
     member.start();
@@ -242,7 +246,11 @@ public final class Node {
     return partitions.getProposedCommandCount();
   }
 
-  /** Starts this node's part in a backup. The previous session must be closed. */
+  public BackupService getBackups() {
+    return backups;
+  }
+
+  /** Starts this node's part in a backup. */
   public BackupSession openBackupSession(String backupId) {
     return new BackupSession(backupId, partitions, dispatcher.listAttachedBuilds());
   }
@@ -410,6 +418,7 @@ public final class Node {
 
   private void onFreeDiskSpace(long freeBytes) {
     freeDiskBytes = freeBytes;
+    backups.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
     if (replicaHost != null) {
       replicaHost.setDiskNearlyFull(freeBytes < config.resources().minFreeDiskBytes());
     }

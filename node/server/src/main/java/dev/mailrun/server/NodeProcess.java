@@ -2,9 +2,12 @@ package dev.mailrun.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.server.backup.BackupEnvironment;
+import dev.mailrun.server.backup.BackupSettings;
 import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.http.HttpApi;
 import dev.mailrun.server.http.HttpSettings;
+import dev.mailrun.server.objectstore.ObjectStore;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.storage.StoreSettings;
@@ -43,6 +46,7 @@ public final class NodeProcess implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
   private static final String STORE_THREAD = "mailrun-store";
   private static final String FILES_THREAD = "mailrun-files";
+  private static final String BACKUP_THREAD = "mailrun-backup";
   private static final String SEARCH_THREAD = "mailrun-search";
 
   /** A search for a label that is not in the page cache waits for a disk read in each slot. */
@@ -51,7 +55,18 @@ public final class NodeProcess implements AutoCloseable {
   /** RocksDB flushes on {@code rocksdb:high}. Its compactions already have the lowest priority. */
   private static final Map<String, Integer> BACKGROUND_NICE_VALUES =
       Map.of(
-          STORE_THREAD, 5, "mailrun-tls", 5, FILES_THREAD, 8, "rocksdb:high", 8, SEARCH_THREAD, 12);
+          STORE_THREAD,
+          5,
+          "mailrun-tls",
+          5,
+          FILES_THREAD,
+          8,
+          "rocksdb:high",
+          8,
+          SEARCH_THREAD,
+          12,
+          BACKUP_THREAD,
+          12);
 
   /** The optimizing compiler needs 20 s of CPU after a start, and more after each new code path. */
   private static final Map<String, Integer> COMPILER_NICE_VALUES = Map.of("C2 CompilerThre", 12);
@@ -66,7 +81,9 @@ public final class NodeProcess implements AutoCloseable {
       HttpSettings http,
       NodeSecurity security,
       Duration warmUp,
-      int coreCount) {}
+      int coreCount,
+      @Nullable ObjectStore backupStore,
+      BackupSettings backup) {}
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -169,6 +186,10 @@ public final class NodeProcess implements AutoCloseable {
                 registry,
                 this::halt));
 
+    ObjectStore backupStore = settings.backupStore();
+    Executor backupExecutor =
+        startBackgroundExecutor(
+            BACKUP_THREAD, backupStore == null ? 1 : BackupEnvironment.THREAD_COUNT);
     newNode.setCpuLoadMeter(new CpuLoadMeter(loop)::pollLoadPercent);
     newNode.setWarmingUp(settings.warmUp().isPositive());
     newNode.start(
@@ -179,6 +200,9 @@ public final class NodeProcess implements AutoCloseable {
           }
           onStarted.accept(newNode);
         });
+    if (backupStore != null) {
+      newNode.getBackups().enable(settings.backup(), backupStore, backupExecutor);
+    }
   }
 
   private void startHttpApi(Node newNode, Settings settings) {
@@ -189,7 +213,8 @@ public final class NodeProcess implements AutoCloseable {
               loops.createHttpLoops(newNode, settings.http(), settings.security().outboundTls()),
               newNode.getClusterMember(),
               registry,
-              newNode::openBackupSession),
+              newNode::openBackupSession,
+              newNode.getBackups()),
           settings.httpListenAddress(),
           settings.http(),
           settings.security());

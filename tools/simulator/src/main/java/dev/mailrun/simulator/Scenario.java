@@ -76,6 +76,15 @@ enum Scenario {
   EVENT_DEADLINES(EventDeadlineScenario::run),
   CHILD_POLICIES(ChildPolicyScenario::run),
   RESTORE(RestoreScenario::run),
+  BACKED_UP_MOVES(ContinuousBackupScenario.wrap(RandomScenarios::runReconfiguration)),
+  BACKED_UP_KEYS(
+      ContinuousBackupScenario.wrap(KeyScenarios::runWithFaults), KeyScenarios::drawShape),
+  BACKED_UP_LABELS(ContinuousBackupScenario.wrap(LabelScenario::run)),
+  BACKED_UP_REPLIES(ContinuousBackupScenario.wrap(ReplyScenario::run), ReplyScenario::drawShape),
+  BACKED_UP_ARCHIVE(
+      ContinuousBackupScenario.wrap(ArchiveScenario::run), ArchiveScenario::drawShape),
+  BACKED_UP_RECOVERY(
+      ContinuousBackupScenario.wrapDataLoss(LostMajorityScenario::run), ClusterShape::drawMedium),
   RESTORED_VERSIONS(RestoredVersionScenario::run),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
   FORMAT_SWEEP(simulation -> FormatSweepScenario.run(simulation, 1)),
@@ -111,6 +120,9 @@ enum Scenario {
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
                   .filter(scenario -> scenario != ENDED_LAG)
+                  .filter(
+                      scenario ->
+                          !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
                   .filter(scenario -> scenario != CHILD_POLICIES)
                   .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))

@@ -73,9 +73,7 @@ final class Simulation {
   static Result run(Scenario scenario, long seed, @Nullable Consumer<String> traceOutput) {
     Simulation simulation = start(scenario, seed, traceOutput);
     scenario.run(simulation);
-    if (!simulation.audited) {
-      simulation.auditRuns();
-    }
+    simulation.auditRunsOnce();
     simulation.waitUntilIdle();
     return new Result(simulation.scheduler.getTraceHash(), simulation.collectCounters());
   }
@@ -125,6 +123,12 @@ final class Simulation {
   /** Adds a check that runs once every run has closed. */
   void addFinalCheck(Runnable check) {
     finalChecks.add(check);
+  }
+
+  void auditRunsOnce() {
+    if (!audited) {
+      auditRuns();
+    }
   }
 
   /** Waits until every run has closed, and checks the history against their final states. */

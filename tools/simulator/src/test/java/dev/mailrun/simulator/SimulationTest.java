@@ -7,6 +7,7 @@ import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.fault.ReconfigurationStage;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,8 @@ class SimulationTest {
     runSeeds(_ -> Scenario.KEY_EXPIRY, 4);
     runSeeds(_ -> Scenario.RESTORED_VERSIONS, 72);
     runSeeds(_ -> Scenario.SEND_ACROSS_BACKUP, 12);
+    EnumSet.range(Scenario.BACKED_UP_MOVES, Scenario.BACKED_UP_RECOVERY)
+        .forEach(scenario -> runSeeds(_ -> scenario, 4));
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);
     runSeeds(_ -> Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 24);
 

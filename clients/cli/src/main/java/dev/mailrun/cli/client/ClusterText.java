@@ -25,6 +25,7 @@ final class ClusterText {
         .add(
             "Versions",
             row -> row.path("restored").asBoolean() ? "restored; see 'mailrun versions list'" : "")
+        .add("Backup", row -> formatBackup(row.path("backup")))
         .addField("Replication factor", "replicationFactor")
         .add("Controller nodes", row -> Columns.formatValue(row.at("/controller/replicaNodeIds")))
         .add(
@@ -56,6 +57,17 @@ final class ClusterText {
       return "waiting for 'mailrun restore'";
     }
     return status.path("settled").asBoolean() ? "settled" : "changing or degraded";
+  }
+
+  private static String formatBackup(JsonNode backup) {
+    if (backup.isMissingNode()) {
+      return "";
+    }
+    int missingSlotCount = backup.path("missingSlotCount").asInt();
+    return (backup.path("behind").asBoolean() ? "BEHIND; " : "")
+        + (backup.has("ageMs") ? backup.path("ageMs").asLong() / 1_000 + " s old" : "none yet")
+        + (missingSlotCount == 0 ? "" : "; " + missingSlotCount + " slots await a full copy")
+        + (backup.has("failure") ? "; " + backup.path("failure").asText() : "");
   }
 
   private static String formatCriticalHosts(JsonNode status) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,10 +42,29 @@ public final class RestoreCommand extends ClientCommand {
         1. Choose the version that ran after the backup: mailrun versions set CHANGE VERSION
         2. Once the runs have caught up with the old cluster: mailrun versions end""";
 
-  @Parameters(paramLabel = "FILE", description = "A file that 'mailrun backup' wrote.")
-  private Path file = Path.of("");
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "A file that 'mailrun backup' wrote.")
+  private @Nullable Path file;
 
-  @Option(names = "--verify-only", description = "Check the file, and contact no cluster.")
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description =
+          "In place of FILE: the last backup in the nodes' backup-location up to a time like"
+              + " 2027-01-31T14:05:00Z, or 'latest'.")
+  private @Nullable String time;
+
+  @Option(
+      names = "--source-cluster",
+      paramLabel = "ID",
+      description = "With --at: the cluster that was backed up, if the location has several.")
+  private @Nullable String sourceClusterId;
+
+  @Option(
+      names = "--verify-only",
+      description = "Read and check the whole backup, and change nothing. A file needs no cluster.")
   private boolean verifyOnly;
 
   @Mixin private SettingsOptions sourceSettings = new SettingsOptions();
@@ -57,12 +77,47 @@ public final class RestoreCommand extends ClientCommand {
 
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
-    JsonNode manifest = BackupFile.verifyFile(file);
+    if (file != null && time == null && sourceClusterId == null) {
+      return restoreFile(client, file);
+    }
+    if (file != null || time == null) {
+      throw new IllegalArgumentException(
+          "Give either FILE, or --at with an optional --source-cluster");
+    }
+    var loader = new StoredBackupLoader(client, time, sourceClusterId, verifyOnly);
+    JsonNode manifest = loader.getManifest();
+    if (!verifyOnly) {
+      prepareCluster(client, manifest, selectBackupSettings(manifest));
+      printLoadNotice("backup " + manifest.path("backupId").asText());
+    }
+    loader.loadRanges(verifyOnly, this::printNotice);
+    if (!verifyOnly) {
+      changePartitions(client, manifest, "finish");
+    }
+    return manifest;
+  }
+
+  private JsonNode restoreFile(ApiClient client, Path source)
+      throws IOException, InterruptedException {
+    JsonNode manifest = BackupFile.verifyFile(source);
     if (verifyOnly) {
       return manifest;
     }
     JsonNode backupSettings = selectBackupSettings(manifest);
-    checkKeysAreRepeatable(manifest);
+    checkKeysAreRepeatable(manifest, source);
+    prepareCluster(client, manifest, backupSettings);
+    printLoadNotice(manifest.path("runCount") + " runs");
+    try (var reader = new BackupFile.Reader(source)) {
+      ParallelCalls.runForEach(
+          Collections.nCopies(CONCURRENT_UPLOADS, reader),
+          shared -> uploadChunks(client, manifest, shared));
+    }
+    changePartitions(client, manifest, "finish");
+    return manifest;
+  }
+
+  private static void prepareCluster(ApiClient client, JsonNode manifest, JsonNode backupSettings)
+      throws IOException, InterruptedException {
     JsonNode cluster = callWithRetry(client, ApiRequest.of("GET", "v1", "cluster"));
     if (!cluster.has("settings")
         || cluster.path("stateMachineVersion").asInt() < MIN_STATE_MACHINE_VERSION) {
@@ -74,19 +129,14 @@ public final class RestoreCommand extends ClientCommand {
     if (!beginRestore(client, manifest)) {
       raiseSettings(client, cluster.path("settings"), backupSettings);
     }
+  }
 
+  private void printLoadNotice(String subject) {
     printNotice(
         "Loading "
-            + manifest.path("runCount")
-            + " runs. The cluster is unavailable until this command succeeds; if it fails, run it"
+            + subject
+            + ". The cluster is unavailable until this command succeeds; if it fails, run it"
             + " again.");
-    try (var reader = new BackupFile.Reader(file)) {
-      ParallelCalls.runForEach(
-          Collections.nCopies(CONCURRENT_UPLOADS, reader),
-          shared -> uploadChunks(client, manifest, shared));
-    }
-    changePartitions(client, manifest, "finish");
-    return manifest;
   }
 
   @Override
@@ -124,10 +174,10 @@ public final class RestoreCommand extends ClientCommand {
    * Nodes below version 4 serve workers of 0.1.0, which select position keys for any run that they
    * begin. The backup cannot show which later runs those were, but only that such workers existed.
    */
-  private void checkKeysAreRepeatable(JsonNode manifest) throws IOException {
+  private void checkKeysAreRepeatable(JsonNode manifest, Path source) throws IOException {
     if (!acceptsNewKeys
         && manifest.path("stateMachineVersion").asInt() < MIN_STATE_MACHINE_VERSION
-        && BackupFile.containsRecord(file, RestoreCommand::hasUninheritedPositionKeys)) {
+        && BackupFile.containsRecord(source, RestoreCommand::hasUninheritedPositionKeys)) {
       throw new ApiException(
           "invalid_argument",
           "Workers of 0.1.0 have executed runs of this backup. If one of them began a child or a"
@@ -219,7 +269,7 @@ public final class RestoreCommand extends ClientCommand {
     return chunkCount;
   }
 
-  private static JsonNode callWithRetry(ApiClient client, ApiRequest request)
+  static JsonNode callWithRetry(ApiClient client, ApiRequest request)
       throws IOException, InterruptedException {
     return Polling.retryCall(RETRY_TIMEOUT, RETRY_DELAY, () -> client.call(request));
   }

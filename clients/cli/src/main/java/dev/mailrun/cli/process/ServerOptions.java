@@ -151,6 +151,8 @@ final class ServerOptions {
       description = "How long a node compiles its code under a synthetic load before it leads.")
   private Duration warmUp = Duration.ofSeconds(10);
 
+  @Mixin private BackupOptions backup = new BackupOptions();
+
   @Mixin private HttpOptions http = new HttpOptions();
 
   NodeConfig createNodeConfig() throws IOException {
@@ -226,6 +228,7 @@ final class ServerOptions {
   NodeProcess.Settings createProcessSettings() throws IOException {
     requireOutsideDataDirectory("--state-dir", stateDirectory);
     requireOutsideDataDirectory("--witness-dir", witnessDirectory);
+    requireOutsideDataDirectory("--backup-location", backup.getDirectory());
     if (coreCount < 0) {
       throw new IllegalArgumentException("--cores must not be negative, but is " + coreCount);
     }
@@ -238,6 +241,8 @@ final class ServerOptions {
         http.createSettings(),
         network.loadSecurity(),
         warmUp,
-        coreCount == 0 ? Runtime.getRuntime().availableProcessors() : coreCount);
+        coreCount == 0 ? Runtime.getRuntime().availableProcessors() : coreCount,
+        backup.createStore(minFreeDiskBytes),
+        backup.createSettings());
   }
 }

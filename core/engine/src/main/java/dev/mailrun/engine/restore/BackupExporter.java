@@ -1,5 +1,7 @@
 package dev.mailrun.engine.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.build.LastBuilds;
@@ -7,8 +9,12 @@ import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.RecordCodec;
+import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.RunRow;
+import java.util.List;
 
 /**
  * Makes stored records independent of their partition's metadata, which a backup lacks. An instance
@@ -23,6 +29,24 @@ public final class BackupExporter {
     this.sourceBuilds = sourceBuilds;
     this.context = context;
     this.builds = builds.createCopy();
+  }
+
+  /** Exports stored rows, except the archived ones that have expired since they were read. */
+  public BackupChunk exportRows(List<Mutation> rows) {
+    BackupChunk.Builder chunk = BackupChunk.newBuilder();
+    rows.stream()
+        .filter(row -> !isExpired(row))
+        .map(RunRowReader::createRow)
+        .forEach(chunk::addRows);
+    return exportChunk(chunk.build());
+  }
+
+  private boolean isExpired(Mutation row) {
+    return ArchiveRows.isArchiveTable(row.table())
+        && ArchiveRows.getTime(requireNonNull(row.value()))
+            <= (row.table() == Table.ARCHIVED_HISTORIES
+                ? context.horizons().historyTime()
+                : context.horizons().runTime());
   }
 
   /** The rows of {@code chunk} must have been stored before this object was created. */

@@ -58,7 +58,7 @@ public final class RunRowReader {
     return chunk.build();
   }
 
-  private static RunRow createRow(Mutation stored) {
+  static RunRow createRow(Mutation stored) {
     byte[] value = requireNonNull(stored.value());
     if (ArchiveRows.isArchiveTable(stored.table())) {
       return ArchiveBackups.createRow(stored.table(), stored.key(), value);

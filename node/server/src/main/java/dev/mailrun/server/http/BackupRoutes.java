@@ -6,8 +6,11 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.engine.command.Permission;
+import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.server.partition.BackupSession;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -96,16 +99,20 @@ final class BackupRoutes {
                 element.writeNumberField("firstSlot", slots.firstSlot());
                 element.writeNumberField("endSlot", slots.endSlot());
               });
-          Json.writeList(
-              json,
-              "builds",
-              session.getLastBuilds(),
-              (element, build) -> {
-                element.writeStringField("workflow", build.getWorkflow());
-                element.writeStringField("buildId", build.getBuildId());
-                element.writeNumberField("deactivatedAt", build.getDeactivatedAt());
-                Json.writeNumbers(element, "versions", build.getVersionsMap());
-              });
+          writeBuilds(json, session.getLastBuilds());
+        });
+  }
+
+  static void writeBuilds(JsonGenerator json, List<SourceBuild> builds) throws IOException {
+    Json.writeList(
+        json,
+        "builds",
+        builds,
+        (element, build) -> {
+          element.writeStringField("workflow", build.getWorkflow());
+          element.writeStringField("buildId", build.getBuildId());
+          element.writeNumberField("deactivatedAt", build.getDeactivatedAt());
+          Json.writeNumbers(element, "versions", build.getVersionsMap());
         });
   }
 

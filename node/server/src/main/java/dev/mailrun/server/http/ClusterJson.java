@@ -8,6 +8,7 @@ import dev.mailrun.cluster.wire.ClusterStatus;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.cluster.wire.RecoveryReport;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
@@ -18,6 +19,16 @@ import java.util.stream.Stream;
 /** The JSON form of the cluster's status. Each method writes fields into the current object. */
 final class ClusterJson {
   private ClusterJson() {}
+
+  static void writeSettings(JsonGenerator json, ClusterSettings settings) throws IOException {
+    json.writeObjectFieldStart("settings");
+    json.writeNumberField("runRetentionMs", settings.getRunRetentionMs());
+    json.writeNumberField("historyRetentionMs", settings.getHistoryRetentionMs());
+    json.writeNumberField("runQuotaBytes", settings.getRunQuotaBytes());
+    json.writeNumberField(
+        "keyBufferTimeoutMs", Keys.getBufferTimeoutMillis(settings.getKeyBufferTimeoutMs()));
+    json.writeEndObject();
+  }
 
   static void writeStatus(JsonGenerator json, ClusterStatus status) throws IOException {
     json.writeStringField("clusterId", status.getClusterId());
@@ -37,14 +48,7 @@ final class ClusterJson {
       Json.writeNumbers(json, "chosenVersions", status.getSettings().getChosenVersionsMap());
     }
     if (SettingsEdits.isInitialized(status.getSettings())) {
-      json.writeObjectFieldStart("settings");
-      json.writeNumberField("runRetentionMs", status.getSettings().getRunRetentionMs());
-      json.writeNumberField("historyRetentionMs", status.getSettings().getHistoryRetentionMs());
-      json.writeNumberField("runQuotaBytes", status.getSettings().getRunQuotaBytes());
-      json.writeNumberField(
-          "keyBufferTimeoutMs",
-          Keys.getBufferTimeoutMillis(status.getSettings().getKeyBufferTimeoutMs()));
-      json.writeEndObject();
+      writeSettings(json, status.getSettings());
     }
     var domains =
         new FailureDomains(status.getNodesList().stream().map(NodeStatus::getInfo).toList());

@@ -25,13 +25,18 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeIntent;
+import dev.mailrun.server.backup.BackupService;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that show the cluster and change its membership. */
 final class ClusterRoutes {
   private final ClusterAdmin admin;
+  private final Supplier<BackupService.@Nullable Health> backupHealth;
 
-  ClusterRoutes(ClusterAdmin admin) {
+  ClusterRoutes(ClusterAdmin admin, Supplier<BackupService.@Nullable Health> backupHealth) {
+    this.backupHealth = backupHealth;
     this.admin = admin;
   }
 
@@ -155,9 +160,14 @@ final class ClusterRoutes {
         request.build(), exchange.guard(response -> exchange.respond(createResponse(response))));
   }
 
-  private static Response createResponse(AdminResponse response) {
+  private Response createResponse(AdminResponse response) {
     if (response.hasStatus()) {
-      return Response.json(OK, json -> ClusterJson.writeStatus(json, response.getStatus()));
+      return Response.json(
+          OK,
+          json -> {
+            ClusterJson.writeStatus(json, response.getStatus());
+            StoredBackupRoutes.writeHealth(json, backupHealth.get());
+          });
     }
     if (response.hasRecovery()) {
       return Response.json(OK, json -> ClusterJson.writeRecovery(json, response.getRecovery()));

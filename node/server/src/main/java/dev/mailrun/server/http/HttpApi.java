@@ -6,6 +6,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.server.backup.BackupService;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.transport.client.ClusterClient;
@@ -31,7 +32,8 @@ public final class HttpApi {
       List<LoopClient> httpLoops,
       ClusterMember member,
       PrometheusMeterRegistry registry,
-      Function<String, BackupSession> backupSessions) {}
+      Function<String, BackupSession> backupSessions,
+      BackupService backups) {}
 
   /** A loop that serves HTTP, and the client that is confined to it. */
   public record LoopClient(NettyEventLoop loop, ClusterClient client) {}
@@ -72,7 +74,8 @@ public final class HttpApi {
             member.getAdmin(),
             member::findUnreadyCause,
             environment.registry(),
-            environment.backupSessions());
+            environment.backupSessions(),
+            environment::backups);
     List<HttpListener.LoopRoutes> loopRoutes = new ArrayList<>();
     for (LoopClient server : environment.httpLoops()) {
       List<Route> routes =

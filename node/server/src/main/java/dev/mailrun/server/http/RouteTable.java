@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.server.backup.BackupService;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.Webhook;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -41,10 +42,12 @@ final class RouteTable {
       ClusterAdmin admin,
       Supplier<@Nullable String> unreadyCause,
       PrometheusMeterRegistry registry,
-      Function<String, BackupSession> backupSessions) {
+      Function<String, BackupSession> backupSessions,
+      Supplier<BackupService> backups) {
     return Stream.of(
             new MonitoringRoutes(unreadyCause, registry).getRoutes(),
-            new ClusterRoutes(admin).getRoutes(),
+            new ClusterRoutes(admin, () -> backups.get().findHealth()).getRoutes(),
+            new StoredBackupRoutes(() -> backups.get().findRestoreService()).getRoutes(),
             new BackupRoutes(backupSessions).getRoutes())
         .flatMap(List::stream)
         .toList();

@@ -1,5 +1,6 @@
 package dev.mailrun.server.partition;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.build.LastBuilds;
@@ -12,8 +13,10 @@ import dev.mailrun.storage.StateStore;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,7 @@ public final class BackupSession {
   private final List<Leadership> leaderships;
   private final List<SlotRange> slotRanges;
   private final List<SourceBuild> attachedBuilds;
+  private boolean isBlocking = true;
   private State state = State.BLOCKING;
   private EventLoop.ScheduledTask timeout;
   private StateStore.@Nullable Snapshot snapshot;
@@ -59,7 +63,7 @@ public final class BackupSession {
   private List<SourceBuild> lastBuilds = List.of();
 
   /**
-   * Opens a session. The node's previous one must be closed.
+   * Opens a session.
    *
    * @param attachedBuilds those of the node's workers. A partition may not have logged them yet
    */
@@ -69,8 +73,8 @@ public final class BackupSession {
     context = partitions.getContext();
     gate = partitions.getDeliveryGate();
     leaderships = List.copyOf(partitions.getLeaderships());
-    slotRanges = leaderships.stream().map(leader -> leader.getReplica().getSlots()).toList();
-    gate.setBlocked(true);
+    slotRanges = partitions.listLedSlots();
+    gate.addBlock();
     timeout = context.loop().schedule(BLOCKING_TIMEOUT_NANOS, this::close);
   }
 
@@ -156,7 +160,7 @@ public final class BackupSession {
         (leadership, onDone) -> leadership.getReader().confirmLeadership(onDone),
         _ -> {
           if (endStep(State.CONFIRMED)) {
-            gate.setBlocked(false);
+            unblockDeliveries();
             restartIdleTimeout();
           }
           callback.accept(!isClosed());
@@ -168,21 +172,31 @@ public final class BackupSession {
    * empty after the last row, or null if the session has failed.
    */
   public void readChunk(long index, Consumer<byte @Nullable []> callback) {
-    if (index != nextChunkIndex || !beginStep(State.CONFIRMED)) {
+    if (index != nextChunkIndex || state != State.CONFIRMED) {
       callback.accept(null);
       return;
     }
     nextChunkIndex++;
+    readSnapshot(context.scanExecutor(), _ -> exportChunk().toByteArray(), callback);
+  }
+
+  /**
+   * Runs {@code read} on {@code executor}, and keeps the confirmed session open for another minute.
+   * The callback receives null if the session has failed. Calls must not overlap.
+   */
+  public <T> void readSnapshot(
+      Executor executor, Function<StateStore.Snapshot, T> read, Consumer<@Nullable T> callback) {
+    if (!beginStep(State.CONFIRMED)) {
+      callback.accept(null);
+      return;
+    }
     restartIdleTimeout();
-    context
-        .scanExecutor()
-        .execute(
-            () -> {
-              byte[] chunk = exportChunk().toByteArray();
-              context
-                  .loop()
-                  .execute(() -> callback.accept(endStep(State.CONFIRMED) ? chunk : null));
-            });
+    StateStore.Snapshot opened = requireNonNull(snapshot);
+    executor.execute(
+        () -> {
+          T result = read.apply(opened);
+          context.loop().execute(() -> callback.accept(endStep(State.CONFIRMED) ? result : null));
+        });
   }
 
   private BackupChunk exportChunk() {
@@ -200,10 +214,17 @@ public final class BackupSession {
       boolean busy = state == State.BUSY;
       state = State.CLOSED;
       timeout.cancel();
-      gate.setBlocked(false);
+      unblockDeliveries();
       if (!busy) {
         releaseSnapshot();
       }
+    }
+  }
+
+  private void unblockDeliveries() {
+    if (isBlocking) {
+      isBlocking = false;
+      gate.removeBlock();
     }
   }
 

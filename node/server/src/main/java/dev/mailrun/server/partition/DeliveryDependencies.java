@@ -52,6 +52,10 @@ final class DeliveryDependencies {
     }
   }
 
+  long getPosition() {
+    return position;
+  }
+
   /** Returns no bytes before state machine version 3. */
   ByteString encodeMetadata() {
     return DependencyMetadata.newBuilder()

@@ -6,15 +6,15 @@ import java.util.List;
 /** Admits the commands that outboxes deliver to this node, except while a backup blocks them. */
 public final class DeliveryGate {
   private final List<Runnable> drainCallbacks = new ArrayList<>();
-  private boolean blocked;
+  private int blockCount;
   private int inFlightCount;
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseDelivery}. */
   public boolean admitDelivery() {
-    if (!blocked) {
+    if (!isBlocked()) {
       inFlightCount++;
     }
-    return !blocked;
+    return !isBlocked();
   }
 
   public void releaseDelivery() {
@@ -30,11 +30,16 @@ public final class DeliveryGate {
    * the snapshot of its partition, in a sender whose snapshot is still to be taken.
    */
   public boolean isBlocked() {
-    return blocked;
+    return blockCount > 0;
   }
 
-  void setBlocked(boolean blocked) {
-    this.blocked = blocked;
+  /** A continuous backup and one to a file may overlap, so each has a block of its own. */
+  void addBlock() {
+    blockCount++;
+  }
+
+  void removeBlock() {
+    blockCount--;
   }
 
   /** Runs {@code callback} once every admitted delivery has been answered. */

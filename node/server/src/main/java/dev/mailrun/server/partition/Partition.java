@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * ones. Everything that only the leader does belongs to its {@link Leadership}.
  */
 public final class Partition implements StateMachine.Reloadable {
-  private static final Migration MIGRATION = new EarlierVersions();
+  static final Migration MIGRATION = new EarlierVersions();
 
   /** What the node keeps track of. */
   interface Listener {
@@ -31,6 +31,8 @@ public final class Partition implements StateMachine.Reloadable {
     void onCommandsApplied(int count);
 
     void onClose(Partition partition);
+
+    boolean isChangeJournalEnabled();
   }
 
   private final PartitionContext context;
@@ -43,6 +45,7 @@ public final class Partition implements StateMachine.Reloadable {
   private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
   private PartitionEngine engine;
   private DeliveryDependencies dependencies;
+  private ChangeJournal journal;
   private long cacheBytes;
   private @Nullable Leadership leadership;
 
@@ -82,6 +85,8 @@ public final class Partition implements StateMachine.Reloadable {
             context.limits().inline(),
             MIGRATION);
     dependencies = new DeliveryDependencies(metadata);
+    journal =
+        new ChangeJournal(replica.getSlots(), dependencies.getPosition(), engine.getLogTime());
     // Before version 4, a later entry may set log time back without a new epoch.
     if (engine.getPolicy().getStateMachineVersion() >= 4) {
       context.time().recordLogTime(engine);
@@ -184,6 +189,7 @@ public final class Partition implements StateMachine.Reloadable {
     listener.onCommandsApplied(entrySize);
     EntryExecution execution = executedEntry == null ? beginExecution(entry) : executedEntry;
     executedEntry = null;
+    journal.recordEntry(dependencies.getPosition(), engine.getLogTime());
     Proposer.Proposal proposal = leadership == null ? null : leadership.beginEntry(entry.index);
     for (int position = 0; position < entrySize; position++) {
       EntryExecution.ExecutedCommand executed = execution.takeCommand(position);
@@ -258,7 +264,11 @@ public final class Partition implements StateMachine.Reloadable {
     if (leadership != null) {
       leadership.onCheckpointStart();
     }
-    return engine.drainWrites(batch).concat(dependencies.encodeMetadata());
+    ByteString metadata = engine.drainWrites(batch);
+    journal.drainWrites(
+        batch,
+        listener.isChangeJournalEnabled() && engine.getPolicy().getStateMachineVersion() >= 4);
+    return metadata.concat(dependencies.encodeMetadata());
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class Partitions implements StateMachine.Factory {
   private final List<Consumer<Leadership>> leadershipListeners = new ArrayList<>();
 
   private final DeliveryGate deliveryGate = new DeliveryGate();
+  private boolean isChangeJournalEnabled;
   private long commandCount;
   private long proposedCommandCount;
 
@@ -126,6 +127,22 @@ public final class Partitions implements StateMachine.Factory {
     return report.build();
   }
 
+  /** Makes later checkpoints write a {@link ChangeJournal}. */
+  public void enableChangeJournal() {
+    isChangeJournalEnabled = true;
+  }
+
+  /** Returns whether this node leads {@code slot}, and no restore of it is in progress. */
+  public boolean isServingAsLeader(int slot) {
+    Partition partition = findPartition(slot);
+    Leadership leadership = partition == null ? null : partition.getLeadership();
+    return leadership != null && !leadership.getEngine().isRestoring();
+  }
+
+  public List<SlotRange> listLedSlots() {
+    return leaderships.stream().map(leader -> leader.getReplica().getSlots()).toList();
+  }
+
   List<Leadership> getLeaderships() {
     return Collections.unmodifiableList(leaderships);
   }
@@ -196,6 +213,11 @@ public final class Partitions implements StateMachine.Factory {
     @Override
     public void onCommandsProposed(int count) {
       proposedCommandCount += count;
+    }
+
+    @Override
+    public boolean isChangeJournalEnabled() {
+      return isChangeJournalEnabled;
     }
 
     @Override

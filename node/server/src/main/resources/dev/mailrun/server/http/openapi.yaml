@@ -853,6 +853,72 @@ paths:
             application/problem+json:
               schema: {$ref: "#/components/schemas/Problem"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/stored-backups:
+    get:
+      operationId: listStoredBackups
+      summary: List the backups in this node's backup-location that can be restored
+      x-right: admin
+      responses:
+        "200":
+          description: By cluster, from the oldest to the newest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [backups]
+                properties:
+                  backups: {type: array, items: {$ref: "#/components/schemas/StoredBackup"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stored-backups/{backupId}:
+    get:
+      operationId: describeStoredBackup
+      summary: Read what a restore of a stored backup needs
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+      responses:
+        "200":
+          description: The backup, with all its fields.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/StoredBackup"}
+        "404":
+          description: No such backup can be restored.
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stored-backups/{backupId}/ranges/{index}:
+    post:
+      operationId: loadStoredRange
+      summary: Start or poll this node's load of one range, once the restore of all partitions has begun
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/backupId"
+        - {name: index, in: path, required: true, description: Below rangeCount., schema: {type: integer}}
+        - {name: verifyOnly, in: query, description: Reads the range and loads nothing., schema: {type: boolean}}
+      responses:
+        "200":
+          description: Repeat the request until done is true. A request after that starts again.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [done, runCount]
+                properties:
+                  done: {type: boolean}
+                  runCount: {type: integer}
+        "400":
+          description: The index is out of range, or the restore has not begun.
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        "409":
+          description: With backup_damaged, the detail names a missing or corrupt object.
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
   /health/ready:
     get:
       operationId: checkReadiness
@@ -985,7 +1051,7 @@ components:
       name: backupId
       in: path
       required: true
-      description: The backup, as named by "mailrun backup".
+      description: The backup, as named by "mailrun backup" or "mailrun backups".
       schema: {type: string}
     runId:
       name: runId
@@ -1106,6 +1172,18 @@ components:
             closed, loaded, held, released]
         conflict: {type: boolean, description: The workflow or input differs from the first start.}
         conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
+    StoredBackup:
+      type: object
+      required: [backupId, clusterId, windowStart, windowEnd]
+      properties:
+        backupId: {type: string}
+        clusterId: {type: string}
+        windowStart: {type: integer}
+        windowEnd: {type: integer}
+        stateMachineVersion: {type: integer}
+        rangeCount: {type: integer}
+        settings: {$ref: "#/components/schemas/ClusterSettings"}
+        builds: {type: array, items: {$ref: "#/components/schemas/Build"}}
     BackupSession:
       type: object
       required: [time, slotRanges]
@@ -1511,6 +1589,16 @@ components:
           description: The age of the oldest report of a node that is not dead.
         timeoutsHeld: {type: boolean}
         awaitingRestore: {type: boolean}
+        backup:
+          type: object
+          description: Present if this node has a backup-location.
+          required: [behind, missingSlotCount]
+          properties:
+            windowStart: {type: integer, description: That of the newest backup that can be restored.}
+            ageMs: {type: integer}
+            behind: {type: boolean, description: No backup of the last two intervals can be restored.}
+            missingSlotCount: {type: integer, description: The slots that await a full copy.}
+            failure: {type: string, description: Why the last attempt failed.}
         restored: {type: boolean, description: Restored runs record only certain or chosen versions.}
         chosenVersions: {type: object, additionalProperties: {type: integer}}
         criticalHosts:

@@ -66,6 +66,9 @@ final class HttpHarness implements RunService, AutoCloseable {
                 registry,
                 _ -> {
                   throw new IllegalStateException("This test has no partitions");
+                },
+                () -> {
+                  throw new IllegalStateException("This test has no backups");
                 }));
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     listener =

@@ -6,7 +6,7 @@ import dev.mailrun.engine.store.ArchiveRows;
 import java.util.Arrays;
 
 /** Compresses blocks and large values with zstd. One thread uses an instance at a time. */
-final class Compressor implements AutoCloseable {
+public final class Compressor implements AutoCloseable {
   /** A smaller value compresses better together with the others of its block. */
   private static final int MIN_VALUE_BYTES = 768;
 
@@ -29,7 +29,8 @@ final class Compressor implements AutoCloseable {
     return stored[0] == ArchiveRows.COMPRESSED;
   }
 
-  static byte[] decompressValue(byte[] stored) {
+  /** Returns the plain form of a value that a scan of the archive has returned. */
+  public static byte[] decompressValue(byte[] stored) {
     if (!isCompressed(stored)) {
       return stored;
     }

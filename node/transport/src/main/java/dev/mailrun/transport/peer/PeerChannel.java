@@ -5,7 +5,8 @@ public enum PeerChannel {
   REPLICATION(1),
   CLOCK(2),
   CONTROL(3),
-  DISPATCH(4);
+  DISPATCH(4),
+  BACKUP(5);
 
   private final int wireId;
 

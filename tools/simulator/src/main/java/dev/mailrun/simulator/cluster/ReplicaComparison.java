@@ -46,7 +46,7 @@ public final class ReplicaComparison {
   private static List<ByteBuffer> readContents(KeyValueReader store, SlotRange slots) {
     List<ByteBuffer> contents = new ArrayList<>();
     for (Table table : Table.values()) {
-      if (table == Table.REPLICAS) {
+      if (table == Table.REPLICAS || table == Table.BACKUP_CHANGES) {
         continue;
       }
       try (KeyValueReader.Cursor cursor =

@@ -86,6 +86,18 @@ public final class SimulatedCluster {
     return task -> loop.execute(() -> task.accept(client));
   }
 
+  /** Gives all nodes a backup location, and restarts those that are running. */
+  public void enableBackups(NodeBackups backups) {
+    spareNodes.forEach(node -> node.enableBackups(backups));
+    for (SimulatedNode node : nodes) {
+      node.enableBackups(backups);
+      if (node.getProcess() != null) {
+        node.kill();
+        node.start();
+      }
+    }
+  }
+
   /** Starts the nodes, and asks them to form a cluster as an operator does. */
   public void initialize() {
     initialize(InitRequest.newBuilder());

@@ -66,6 +66,7 @@ public final class SimulatedNode {
   private @Nullable Latency slowDiskLatency;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
+  private @Nullable NodeBackups backups;
   private SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private String nodeToken = "first-token";
   private boolean ioErrorsExpected;
@@ -199,6 +200,11 @@ public final class SimulatedNode {
     witnessDisk = new MemoryDisk();
   }
 
+  /** Makes later processes back up continuously. */
+  void enableBackups(NodeBackups newBackups) {
+    backups = newBackups;
+  }
+
   /** Stops the node, and mounts its volume on a machine that has no state file of it. */
   public void moveVolume() {
     losePower();
@@ -328,6 +334,9 @@ public final class SimulatedNode {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (backups != null) {
+      backups.enable(started, loop);
+    }
     node = started;
   }
 
@@ -362,7 +371,7 @@ public final class SimulatedNode {
     }
     corruptionExpected = false;
     store = opened;
-    return opened;
+    return backups == null ? opened : ObservedStore.wrapStore(opened, backups.snapshotListener());
   }
 
   private Latency getWriteLatency(Latency healthyLatency) {

@@ -134,7 +134,8 @@ public final class Operator {
     changePartitions(step.setAction(RestoreAction.RESTORE_ACTION_FINISH));
   }
 
-  private void changePartitions(RestoreStep.Builder step) {
+  /** Applies a step of a restore to every partition. */
+  public void changePartitions(RestoreStep.Builder step) {
     for (int slot = 0; slot < Slots.COUNT; ) {
       RunRow address = RunRow.newBuilder().setRunId(Slots.findRunId(slot)).build();
       slot =

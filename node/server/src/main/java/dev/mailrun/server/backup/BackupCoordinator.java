@@ -1,0 +1,231 @@
+package dev.mailrun.server.backup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.SourceBuilds;
+import dev.mailrun.server.backup.format.BackupMessage;
+import dev.mailrun.server.backup.format.BackupStatus;
+import dev.mailrun.server.backup.format.Manifest;
+import dev.mailrun.server.backup.format.PartitionCut;
+import dev.mailrun.server.backup.format.StepReply;
+import java.io.IOException;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts, publishes and prunes the backups of a cluster. Each attempt continues from the newest
+ * manifest in the repository, so any node can take over. Two coordinators at once only give that
+ * manifest two children, which are both right.
+ */
+final class BackupCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupCoordinator.class);
+  private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(10);
+  private static final long FIRST_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** The ID of the next backup, and the manifest that it continues, which may be empty. */
+  private record Head(String nextId, String name, Manifest manifest, List<BackupName> names) {}
+
+  private final BackupEnvironment environment;
+  private final BackupRepository repository;
+  private final RandomGenerator random;
+  private final BiConsumer<Integer, BackupMessage> sender;
+  private final BackupStatus.Builder status = BackupStatus.newBuilder();
+  private @Nullable CutAttempt attempt;
+  private @Nullable String abandonedId;
+  private String pruningFailure = "";
+  private boolean isBusy;
+  private boolean isPruning;
+  private long dueNanos;
+  private long retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
+
+  BackupCoordinator(
+      BackupEnvironment environment,
+      RandomGenerator random,
+      BiConsumer<Integer, BackupMessage> sender) {
+    this.environment = environment;
+    this.repository = environment.repository();
+    this.random = random;
+    this.sender = sender;
+    dueNanos = environment.loop().getNanoTime();
+  }
+
+  void onReply(int nodeId, String backupId, StepReply reply) {
+    if (attempt != null) {
+      attempt.onReply(nodeId, backupId, reply);
+    }
+  }
+
+  /** Starts a backup if one is due. {@code known} is the last status that this node has got. */
+  void poll(ClusterMap map, BackupStatus known) {
+    long nowNanos = environment.loop().getNanoTime();
+    if (isBusy || nowNanos - dueNanos < 0) {
+      return;
+    }
+    isBusy = true;
+    status.clear().mergeFrom(known);
+    dueNanos = nowNanos + environment.settings().interval().toNanos();
+    long token = random.nextLong();
+    String obsoleteId = abandonedId;
+    abandonedId = null;
+    environment.execute(
+        () -> prepareAttempt(map.getClusterId(), token, obsoleteId),
+        head -> startAttempt(map, head),
+        failure -> fail(map, BackupEnvironment.describeFailure(failure)));
+  }
+
+  /** It ends with a write, so that a repository that refuses those blocks no delivery. */
+  private Head prepareAttempt(String clusterId, long token, @Nullable String obsoleteId)
+      throws IOException {
+    if (obsoleteId != null) {
+      try {
+        repository.deleteAttempt(clusterId, obsoleteId);
+      } catch (IOException e) {
+        LOG.debug("The objects of attempt {} remain until they are pruned", obsoleteId, e);
+      }
+    }
+    List<BackupName> names = repository.listManifests(clusterId);
+    long sequence = names.isEmpty() ? 1 : names.getLast().getSequence() + 1;
+    var head =
+        new Head(BackupName.createId(sequence, token), "", Manifest.getDefaultInstance(), names);
+    if (!names.isEmpty() && hasAllAncestors(names)) {
+      BackupName last = names.getLast();
+      try {
+        head = new Head(head.nextId(), last.toObjectName(), repository.readManifest(last), names);
+      } catch (DamagedBackupException e) {
+        LOG.warn("{}, so the next backup copies everything", e.getMessage());
+      }
+    }
+    repository.writeMarker(clusterId, head.nextId());
+    return head;
+  }
+
+  private static boolean hasAllAncestors(List<BackupName> names) {
+    BackupName last = names.getLast();
+    return names.stream()
+            .mapToLong(BackupName::getSequence)
+            .filter(sequence -> sequence >= last.firstSequence())
+            .distinct()
+            .count()
+        > last.getSequence() - last.firstSequence();
+  }
+
+  private void startAttempt(ClusterMap map, Head head) {
+    head.names().forEach(this::recordBackup);
+    attempt =
+        new CutAttempt(
+            environment.loop(),
+            sender,
+            head.nextId(),
+            head.manifest().getPartitionsList(),
+            cut -> publishBackup(map, head, cut),
+            failure -> {
+              abandonedId = head.nextId();
+              fail(map, failure);
+            });
+    attempt.start(map.getNodesList().stream().map(NodeInfo::getId).toList());
+  }
+
+  private void recordBackup(BackupName name) {
+    status.setHeadTime(name.windowStart());
+    if (name.isComplete()) {
+      status.setRestorableTime(name.windowStart());
+    }
+  }
+
+  private void publishBackup(ClusterMap map, Head head, CutAttempt.Result cut) {
+    LongSummaryStatistics bases =
+        cut.partitions().stream()
+            .flatMap(partition -> partition.getBaseSequencesList().stream())
+            .mapToLong(Long::longValue)
+            .filter(sequence -> sequence > 0)
+            .summaryStatistics();
+    int missingSlotCount = Slots.COUNT - (int) bases.getCount();
+    int unchainedSlotCount =
+        cut.partitions().stream().mapToInt(PartitionCut::getUnchainedSlotCount).sum();
+    if (unchainedSlotCount > 0) {
+      LOG.warn(
+          "The changes of {} slots since the last backup are unknown, so they are copied in full",
+          unchainedSlotCount);
+    }
+    var name =
+        new BackupName(
+            map.getClusterId(),
+            head.nextId(),
+            cut.windowStart(),
+            cut.windowEnd(),
+            Math.min(bases.getMin(), BackupName.parseSequence(head.nextId())),
+            missingSlotCount == 0);
+    Manifest manifest =
+        Manifest.newBuilder()
+            .setParentName(head.name())
+            .setStateMachineVersion(map.getStateMachineVersion())
+            .setSettings(map.getSettings())
+            .setBuilds(SourceBuilds.newBuilder().addAllBuilds(cut.builds()))
+            .addAllPartitions(cut.partitions())
+            .build();
+    // A write that fails may have had its effect, so the attempt's objects must then stay.
+    environment.execute(
+        () -> {
+          repository.writeManifest(name, manifest);
+          return name;
+        },
+        _ -> {
+          recordBackup(name);
+          status.setMissingSlotCount(missingSlotCount);
+          retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
+          if (!name.isComplete()) {
+            dueNanos = environment.loop().getNanoTime();
+          }
+          endAttempt(map, pruningFailure);
+          pruneBackups(name);
+        },
+        failure -> fail(map, BackupEnvironment.describeFailure(failure)));
+  }
+
+  private void pruneBackups(BackupName newest) {
+    if (isPruning) {
+      return;
+    }
+    isPruning = true;
+    long oldestTime = newest.windowEnd() - environment.settings().retention().toMillis();
+    environment.execute(
+        () -> {
+          repository.pruneBackups(newest.clusterId(), oldestTime);
+          return "";
+        },
+        this::endPruning,
+        failure -> endPruning("Pruning: " + BackupEnvironment.describeFailure(failure)));
+  }
+
+  private void endPruning(String failure) {
+    isPruning = false;
+    pruningFailure = failure;
+  }
+
+  private void fail(ClusterMap map, String failure) {
+    dueNanos =
+        environment.loop().getNanoTime()
+            + Math.min(retryDelayNanos, environment.settings().interval().toNanos());
+    retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+    endAttempt(map, failure);
+  }
+
+  private void endAttempt(ClusterMap map, String failure) {
+    if (!failure.isEmpty() && !failure.equals(status.getFailure())) {
+      LOG.warn("A backup has failed and will be repeated. {}", failure);
+    }
+    isBusy = false;
+    attempt = null;
+    BackupMessage message =
+        BackupMessage.newBuilder().setStatus(status.setFailure(failure)).build();
+    map.getNodesList().forEach(node -> sender.accept(node.getId(), message));
+  }
+}

@@ -1,0 +1,233 @@
+package dev.mailrun.server.backup;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.item.RunKeys;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.RowScan;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.server.backup.format.Layer;
+import dev.mailrun.server.backup.format.PartitionCut;
+import dev.mailrun.server.partition.ChangeJournal;
+import dev.mailrun.server.partition.StoredPartition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one partition's part of a backup from a snapshot: a base, which has all rows, for some
+ * slots, and then an increment for the others. Rows stay as they are stored. Calls block and must
+ * not overlap.
+ */
+final class PartitionExport {
+  /** A restore spends a command and an entry of a set on each row, however small. */
+  private static final int ROW_WEIGHT = 256;
+
+  /** The rows of one object. There may be none, so that no call takes long. */
+  record Chunk(int partitionSlot, int index, WriteBatch rows) {
+    static final Chunk EMPTY = new Chunk(0, 0, new WriteBatch());
+  }
+
+  /** Slots that need a base. {@code baseSequence} is their oldest, or 0 if one has none. */
+  record DueBase(PartitionExport partition, SlotRange slots, long baseSequence) {}
+
+  private final KeyValueReader snapshot;
+  private final SlotRange slots;
+  private final ByteString metadata;
+  private final long sequence;
+  private final BackupSettings.Limits limits;
+  private final List<Layer.Builder> layers = new ArrayList<>();
+
+  // Indexed by the offset of a slot in the partition.
+  private final long[] baseSequences;
+  private final long[] baseWeights;
+  private final long[] incrementWeights;
+
+  private @Nullable ChangeReader changes;
+  private @Nullable RowScan baseScan;
+  private NavigableSet<byte[]> changedKeys = Collections.emptyNavigableSet();
+  private int chunkCount;
+  private int unchainedSlotCount;
+  private int nextIncrementSlot;
+
+  PartitionExport(
+      KeyValueReader snapshot,
+      SlotRange slots,
+      ByteString metadata,
+      long sequence,
+      BackupSettings.Limits limits) {
+    this.snapshot = snapshot;
+    this.slots = slots;
+    this.metadata = metadata;
+    this.sequence = sequence;
+    this.limits = limits;
+    baseSequences = new long[slots.size()];
+    baseWeights = new long[slots.size()];
+    incrementWeights = new long[slots.size()];
+    nextIncrementSlot = slots.firstSlot();
+  }
+
+  static SlotRange getSlots(PartitionCut cut) {
+    return new SlotRange(cut.getFirstSlot(), cut.getEndSlot());
+  }
+
+  /** Adopts the bases of those slots of {@code previous} whose changes since then are known. */
+  void continueChain(PartitionCut previous) {
+    changes =
+        new ChangeReader(slots, new StoredPartition(getSlots(previous), previous.getMetadata()));
+    BitSet covered = changes.findCoveredSlots(snapshot, new StoredPartition(slots, metadata));
+    for (int slot = slots.firstSlot(); slot < slots.endSlot(); slot++) {
+      int offset = slot - slots.firstSlot();
+      int previousOffset = slot - previous.getFirstSlot();
+      if (covered.get(slot)) {
+        baseSequences[offset] = previous.getBaseSequences(previousOffset);
+        baseWeights[offset] = previous.getBaseWeights(previousOffset);
+        incrementWeights[offset] = previous.getIncrementWeights(previousOffset);
+      } else if (previous.getBaseSequences(previousOffset) != 0) {
+        unchainedSlotCount++;
+      }
+    }
+  }
+
+  /**
+   * A base is due if it is missing, if its chain is too long, or once its increments outweigh it.
+   * So a restore reads about twice its rows at most, and backups write about twice the changes.
+   */
+  List<DueBase> listDueBases(long partitionBytes) {
+    int slotCount =
+        Math.clamp(
+            limits.baseBytes() * slots.size() / Math.max(1, partitionBytes), 1, slots.size());
+    List<DueBase> due = new ArrayList<>();
+    for (int start = 0, end; start < slots.size(); start = end) {
+      end = start + 1;
+      // Slots that lack a base get it first, without those that have one.
+      while (end < Math.min(slots.size(), start + slotCount)
+          && (baseSequences[end] == 0) == (baseSequences[start] == 0)) {
+        end++;
+      }
+      long oldest = Arrays.stream(baseSequences, start, end).min().orElseThrow();
+      if (oldest == 0
+          || sequence - oldest >= limits.chainLength()
+          || Arrays.stream(incrementWeights, start, end).sum()
+              > Arrays.stream(baseWeights, start, end).sum()) {
+        due.add(
+            new DueBase(
+                this, new SlotRange(slots.firstSlot() + start, slots.firstSlot() + end), oldest));
+      }
+    }
+    return due;
+  }
+
+  void beginBase(SlotRange range) {
+    int start = range.firstSlot() - slots.firstSlot();
+    Arrays.fill(baseSequences, start, start + range.size(), sequence);
+    Arrays.fill(baseWeights, start, start + range.size(), 0);
+    Arrays.fill(incrementWeights, start, start + range.size(), 0);
+    baseScan = snapshot.scanRows(ChangeJournal.RUN_TABLES, range);
+    addLayer(range.firstSlot(), range.endSlot());
+  }
+
+  /** Returns null after the last rows of the base that has begun. */
+  @Nullable Chunk readBaseChunk() {
+    var rows = new WriteBatch();
+    while (baseScan != null && rows.getSizeBytes() < limits.chunkBytes()) {
+      Mutation row = baseScan.readRow();
+      if (row == null) {
+        baseScan = null;
+      } else {
+        addRow(row, rows, baseWeights);
+      }
+    }
+    return rows.getMutations().isEmpty() ? null : createChunk(rows);
+  }
+
+  /** Returns null after the last changes. No base may begin after the first call. */
+  @Nullable Chunk readIncrementChunk() {
+    if (changedKeys.isEmpty()) {
+      return collectKeys() ? Chunk.EMPTY : null;
+    }
+    int firstSlot = ChangeReader.decodeSlot(changedKeys.getFirst());
+    int lastSlot = firstSlot;
+    var rows = new WriteBatch();
+    while (!changedKeys.isEmpty() && rows.getSizeBytes() < limits.chunkBytes()) {
+      byte[] changedKey = changedKeys.removeFirst();
+      lastSlot = ChangeReader.decodeSlot(changedKey);
+      addRow(readChangedRow(changedKey), rows, incrementWeights);
+    }
+    // With a layer for each chunk, a restore reads only the chunks of the slots that it loads.
+    addLayer(firstSlot, lastSlot + 1);
+    return createChunk(rows);
+  }
+
+  /** Returns false if no slot is left. */
+  private boolean collectKeys() {
+    while (nextIncrementSlot < slots.endSlot() && !needsIncrement(nextIncrementSlot)) {
+      nextIncrementSlot++;
+    }
+    if (changes == null || nextIncrementSlot == slots.endSlot()) {
+      return false;
+    }
+    ChangeReader.ChangedKeys collected =
+        changes.collectKeys(
+            snapshot, new SlotRange(nextIncrementSlot, slots.endSlot()), limits.changedKeyCount());
+    changedKeys = collected.keys();
+    changedKeys.removeIf(key -> !needsIncrement(ChangeReader.decodeSlot(key)));
+    nextIncrementSlot = collected.endSlot();
+    return true;
+  }
+
+  private boolean needsIncrement(int slot) {
+    long baseSequence = baseSequences[slot - slots.firstSlot()];
+    return baseSequence != 0 && baseSequence != sequence;
+  }
+
+  /** Returns the present value of a key, or its deletion. */
+  private Mutation readChangedRow(byte[] changedKey) {
+    Table table =
+        ChangeJournal.RUN_TABLES.stream()
+            .filter(candidate -> candidate.getFormatId() == changedKey[0])
+            .findFirst()
+            .orElseThrow();
+    byte[] key = Arrays.copyOfRange(changedKey, 1, changedKey.length);
+    byte[] value = snapshot.get(table, key);
+    return value == null && table == Table.RUNS
+        ? new Mutation(Table.ARCHIVED_RUNS, key, snapshot.get(Table.ARCHIVED_RUNS, key))
+        : new Mutation(table, key, value);
+  }
+
+  private void addRow(Mutation row, WriteBatch rows, long[] weights) {
+    rows.add(row);
+    weights[RunKeys.decodeSlot(row.key()) - slots.firstSlot()] +=
+        ROW_WEIGHT + row.key().length + row.length();
+  }
+
+  private void addLayer(int firstSlot, int endSlot) {
+    layers.add(
+        Layer.newBuilder().setFirstSlot(firstSlot).setEndSlot(endSlot).setFirstChunk(chunkCount));
+  }
+
+  private Chunk createChunk(WriteBatch rows) {
+    layers.getLast().setEndChunk(chunkCount + 1);
+    return new Chunk(slots.firstSlot(), chunkCount++, rows);
+  }
+
+  PartitionCut createCut() {
+    PartitionCut.Builder cut =
+        PartitionCut.newBuilder()
+            .setFirstSlot(slots.firstSlot())
+            .setEndSlot(slots.endSlot())
+            .setMetadata(metadata)
+            .setUnchainedSlotCount(unchainedSlotCount);
+    Arrays.stream(baseSequences).forEach(cut::addBaseSequences);
+    Arrays.stream(baseWeights).forEach(cut::addBaseWeights);
+    Arrays.stream(incrementWeights).forEach(cut::addIncrementWeights);
+    layers.stream().filter(layer -> layer.getEndChunk() > 0).forEach(cut::addLayers);
+    return cut.build();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.mailrun.server.backup;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.transport.client.ClusterClient;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the backups in a node's location, and loads their ranges. It is confined to the loop. */
+public final class RestoreService {
+  /** The rows of this many loads are fewer than the commands that one node admits. */
+  public static final int MAX_JOBS = 4;
+
+  /** Finished loads whose result nobody has fetched. */
+  private static final int MAX_KEPT_LOADS = 64;
+
+  private record LoadKey(BackupName name, SlotRange range, boolean isVerifyOnly) {}
+
+  private final BackupEnvironment environment;
+  private final ClusterClient client;
+  private final Map<LoadKey, RangeLoad> loads = new LinkedHashMap<>();
+  private @Nullable StoredBackup opened;
+  private int readCount;
+
+  RestoreService(BackupEnvironment environment, ClusterClient client) {
+    this.environment = environment;
+    this.client = client;
+  }
+
+  public void listBackups(Consumer<List<BackupName>> onSuccess, Consumer<IOException> onFailure) {
+    executeRead(environment.repository()::listRestorable, onSuccess, onFailure);
+  }
+
+  /** Finds a restorable backup. The last one stays open, with its chain. */
+  public void findBackup(
+      String backupId,
+      Consumer<Optional<StoredBackup>> onSuccess,
+      Consumer<IOException> onFailure) {
+    if (opened != null && opened.getName().id().equals(backupId)) {
+      onSuccess.accept(Optional.of(opened));
+      return;
+    }
+    executeRead(
+        () -> {
+          for (BackupName name : environment.repository().listRestorable()) {
+            if (name.id().equals(backupId)) {
+              return Optional.of(new StoredBackup(environment.repository(), name));
+            }
+          }
+          return Optional.<StoredBackup>empty();
+        },
+        found -> {
+          opened = found.orElse(opened);
+          onSuccess.accept(found);
+        },
+        onFailure);
+  }
+
+  private <T> void executeRead(
+      BackupEnvironment.Call<T> call, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    if (readCount == MAX_JOBS) {
+      onFailure.accept(new IOException("Earlier listings of the backup-location have not ended"));
+      return;
+    }
+    readCount++;
+    environment.execute(
+        call,
+        result -> {
+          readCount--;
+          onSuccess.accept(result);
+        },
+        failure -> {
+          readCount--;
+          onFailure.accept(failure);
+        });
+  }
+
+  public List<SlotRange> listRanges(StoredBackup backup) {
+    return backup.listRanges(environment.settings().limits());
+  }
+
+  /**
+   * Returns the load of one of {@link #listRanges}, and starts it if there is none. A load that is
+   * done is returned only once. Returns null while {@link #MAX_JOBS} others are running.
+   */
+  public @Nullable RangeLoad pollLoad(StoredBackup backup, SlotRange range, boolean isVerifyOnly) {
+    var key = new LoadKey(backup.getName(), range, isVerifyOnly);
+    RangeLoad load = loads.get(key);
+    if (load != null) {
+      if (load.isDone()) {
+        loads.remove(key);
+      }
+      return load;
+    }
+    if (loads.values().stream().filter(other -> !other.isDone()).count() >= MAX_JOBS) {
+      return null;
+    }
+    if (loads.size() >= MAX_KEPT_LOADS) {
+      loads.values().removeIf(RangeLoad::isDone);
+    }
+    load = new RangeLoad(environment, client, backup.getName().id(), isVerifyOnly);
+    loads.put(key, load);
+    load.start(() -> backup.openRange(range));
+    return load;
+  }
+}

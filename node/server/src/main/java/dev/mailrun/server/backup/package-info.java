@@ -1,0 +1,2 @@
+/** Continuous, incremental backups to an object store, and restores from it. */
+package dev.mailrun.server.backup;

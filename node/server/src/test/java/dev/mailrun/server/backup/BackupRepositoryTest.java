@@ -1,0 +1,102 @@
+package dev.mailrun.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.server.backup.format.Manifest;
+import dev.mailrun.server.objectstore.DirectoryStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class BackupRepositoryTest {
+  private static final String CLUSTER_ID = "first";
+
+  @TempDir private Path directory;
+  private BackupRepository repository;
+
+  @BeforeEach
+  void createRepository() {
+    repository = new BackupRepository(new DirectoryStore(directory, 0));
+  }
+
+  @Test
+  void pruningKeepsTheChainsOfRetainedBackupsAndOtherClusters() throws IOException {
+    writeBackup("second", 1, 1, true);
+    long[] firstSequences = {1, 1, 3, 3, 3, 6};
+    for (int index = 0; index < firstSequences.length; index++) {
+      writeBackup(CLUSTER_ID, index + 1, firstSequences[index], true);
+    }
+
+    repository.pruneBackups(CLUSTER_ID, 5_000);
+
+    assertThat(listSequences()).containsExactly(3L, 4L, 5L, 6L, 1L);
+    assertThat(directory.resolve("data/" + CLUSTER_ID).toFile().list()).hasSize(4);
+  }
+
+  @Test
+  void newestCompleteBackupOutlivesTheRetention() throws IOException {
+    writeBackup(CLUSTER_ID, 1, 1, true);
+    writeBackup(CLUSTER_ID, 2, 2, true);
+    writeBackup(CLUSTER_ID, 3, 2, true);
+    writeBackup(CLUSTER_ID, 4, 4, false);
+
+    repository.pruneBackups(CLUSTER_ID, Long.MAX_VALUE);
+
+    assertThat(listSequences()).containsExactly(2L, 3L);
+    assertThat(repository.listManifests(CLUSTER_ID)).hasSize(3);
+  }
+
+  @Test
+  void backupThatRemainsOnlyForItsIncrementsIsNotListed() throws IOException {
+    writeBackup(CLUSTER_ID, 1, 1, true);
+    writeBackup(CLUSTER_ID, 2, 1, true);
+    writeBackup(CLUSTER_ID, 3, 2, true);
+
+    repository.pruneBackups(CLUSTER_ID, 3_000);
+
+    assertThat(listSequences()).containsExactly(3L);
+    assertThat(repository.listManifests(CLUSTER_ID)).hasSize(2);
+  }
+
+  @Test
+  void intactObjectUnderAnotherNameIsCorrupt() throws IOException {
+    repository.writeChunk("data/a", new WriteBatch());
+    Files.copy(directory.resolve("data/a"), directory.resolve("data/b"));
+
+    assertThat(repository.readChunk("data/a").getMutations()).isEmpty();
+    assertThatThrownBy(() -> repository.readChunk("data/b"))
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining("data/b is corrupt");
+  }
+
+  @Test
+  void nodeWithAnotherLocationIsRefused() throws IOException {
+    String backupId = BackupName.createId(1, 7);
+    repository.writeMarker(CLUSTER_ID, backupId);
+    var other = new BackupRepository(new DirectoryStore(directory.resolve("data"), 0));
+
+    repository.checkMarker(CLUSTER_ID, backupId);
+    assertThatThrownBy(() -> other.checkMarker(CLUSTER_ID, backupId))
+        .hasMessageContaining("lacks the objects of the coordinating node");
+  }
+
+  private void writeBackup(String clusterId, long sequence, long firstSequence, boolean isComplete)
+      throws IOException {
+    String id = BackupName.createId(sequence, -sequence);
+    repository.writeMarker(clusterId, id);
+    repository.writeManifest(
+        new BackupName(
+            clusterId, id, sequence * 1_000, sequence * 1_000, firstSequence, isComplete),
+        Manifest.getDefaultInstance());
+  }
+
+  private List<Long> listSequences() throws IOException {
+    return repository.listRestorable().stream().map(BackupName::getSequence).toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** An object store with faults, and the checks of the continuous backups in it. */
+package dev.mailrun.simulator.backup;

@@ -1,0 +1,55 @@
+package dev.mailrun.simulator.cluster;
+
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.StateStore;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a checker the very snapshots from which a node exports its backups. */
+final class ObservedStore {
+  private interface Interceptor {
+    @Nullable Object onReturn(String methodName, Object[] arguments, @Nullable Object result);
+  }
+
+  private ObservedStore() {}
+
+  /** {@code listener} gets each snapshot that is restricted to some slots. */
+  @SuppressWarnings("unchecked")
+  static StateStore wrapStore(
+      StateStore store, BiConsumer<KeyValueReader, List<SlotRange>> listener) {
+    return createProxy(
+        StateStore.class,
+        store,
+        (_, _, opened) ->
+            opened instanceof StateStore.Snapshot snapshot
+                ? createProxy(
+                    StateStore.Snapshot.class,
+                    snapshot,
+                    (methodName, arguments, result) -> {
+                      if (methodName.equals("restrictTo")) {
+                        listener.accept(snapshot, (List<SlotRange>) arguments[0]);
+                      }
+                      return result;
+                    })
+                : opened);
+  }
+
+  private static <T> T createProxy(Class<T> type, T target, Interceptor interceptor) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              try {
+                return interceptor.onReturn(
+                    method.getName(), arguments, method.invoke(target, arguments));
+              } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+              }
+            }));
+  }
+}
