@@ -405,9 +405,9 @@ final class AssignmentTable {
   }
 
   private void transition(Assignment assignment, State next) {
-    getPool(assignment).countTransition(assignment.getState(), next);
     assignment.transitionTo(next);
     if (next == State.ENDED) {
+      getPool(assignment).removeAssignment();
       assignmentsByRunId.remove(assignment.run.getRunId());
       assignmentsByCounter.remove(assignment.token.getCounter());
       if (leadership.isActive()) {

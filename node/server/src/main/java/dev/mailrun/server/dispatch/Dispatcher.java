@@ -10,7 +10,6 @@ import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.protocol.SuspectReport;
@@ -55,7 +54,6 @@ public final class Dispatcher {
 
   private final EventLoop loop;
   private final TurnScheduler turns;
-  private final long startNanos;
   private final ReconnectPeriod reconnectPeriod;
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
 
@@ -65,22 +63,19 @@ public final class Dispatcher {
   private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
-  private final CommitLatencyMonitor commitLatency = new CommitLatencyMonitor();
   private long turnStartNanos;
   private long lastActivityNanos;
   private long pauseRecoveryEndNanos;
   private long pendingCommandBytes;
-  private int delayedRunCount;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
 
   public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics) {
     this.loop = loop;
     this.turns = turns;
-    this.startNanos = loop.getNanoTime();
     this.reconnectPeriod = new ReconnectPeriod(loop);
-    this.lastActivityNanos = startNanos;
-    this.pauseRecoveryEndNanos = startNanos;
+    this.lastActivityNanos = loop.getNanoTime();
+    this.pauseRecoveryEndNanos = lastActivityNanos;
     turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
     turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
     metrics.addGauge("mailrun.workers", "Attached workers", sessions::size);
@@ -114,28 +109,8 @@ public final class Dispatcher {
     session.setSmallestPoolSize(size);
   }
 
-  private long getUptimeMicros() {
-    return (loop.getNanoTime() - startNanos) / 1_000;
-  }
-
   private void endTurn() {
-    long nowMicros = getUptimeMicros();
-    boolean areCommitsSlow = commitLatency.areCommitsSlow(nowMicros);
-    activePools.forEach(pool -> pool.endTurn(areCommitsSlow));
     activePools.removeIf(WorkerPool::isIdle);
-    delayedRunCount = 0;
-    for (PartitionDispatcher partition : partitionsById.values()) {
-      delayedRunCount += partition.countDelayedRuns();
-    }
-    commitLatency.endTurn(nowMicros, delayedRunCount > 0);
-  }
-
-  /**
-   * Returns how many woken runs waited, at the end of the last turn, because this node commits
-   * tasks too slowly. Runs that wait for slow or absent workers do not count.
-   */
-  public int getDelayedRunCount() {
-    return delayedRunCount;
   }
 
   /** Notes that workers can connect from now on. */
@@ -291,19 +266,12 @@ public final class Dispatcher {
       // The worker keeps the task and repeats the command.
       callback.accept(NodeResults.OVERLOADED);
     } else {
-      long submitMicros = getUptimeMicros();
-      boolean isCommit = request.getCommand().hasCommit();
       pendingCommandBytes += sizeBytes;
-      commitLatency.onSubmitted(submitMicros);
       table.submit(
           session,
           request,
           result -> {
             pendingCommandBytes -= sizeBytes;
-            commitLatency.onAnswered(submitMicros);
-            if (isCommit && result.getCode() == ResultCode.RESULT_CODE_OK) {
-              commitLatency.recordAppliedCommit(getUptimeMicros() - submitMicros);
-            }
             callback.accept(result);
           });
     }

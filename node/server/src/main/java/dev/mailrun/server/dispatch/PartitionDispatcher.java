@@ -189,14 +189,6 @@ final class PartitionDispatcher implements Leadership.Service {
     return pauseDetector.checkLeadership() && !isolated;
   }
 
-  int countDelayedRuns() {
-    int count = 0;
-    for (WorkflowQueue queue : activeQueues) {
-      count += queue.countDelayedRuns();
-    }
-    return count;
-  }
-
   @Override
   public void onEnd() {
     onEnd.run();

@@ -2,7 +2,6 @@ package dev.mailrun.server.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.mailrun.server.dispatch.Assignment.State;
 import dev.mailrun.server.partition.Scheduler.FlowGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,11 +20,6 @@ final class WorkerPool {
   private static final long MAX_ANSWER_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_UNANSWERED_TASKS = 128;
 
-  /** Workers are the bottleneck if a smaller share of their tasks waits for the log. */
-  private static final double MIN_COMMITTING_SHARE = 0.2;
-
-  private static final double SMOOTHING_FACTOR = 0.05;
-
   final String workflow;
   final FlowGroup flowGroup = new FlowGroup();
   final RemoteBuilds remoteBuilds = new RemoteBuilds();
@@ -40,9 +34,7 @@ final class WorkerPool {
   private long sliceStartNanos;
   private boolean starved;
   private int assignedCount;
-  private int committingCount;
   private int recentTaskBytes;
-  private double committingShare;
 
   private record SentTask(Assignment assignment, long sentNanos) {}
 
@@ -96,9 +88,8 @@ final class WorkerPool {
     }
   }
 
-  void countTransition(State previous, State next) {
-    committingCount += (next == State.COMMITTING ? 1 : 0) - (previous == State.COMMITTING ? 1 : 0);
-    assignedCount -= next == State.ENDED ? 1 : 0;
+  void removeAssignment() {
+    assignedCount--;
   }
 
   /** Returns a decaying maximum of the sizes of tasks. */
@@ -112,7 +103,7 @@ final class WorkerPool {
 
   /** Returns whether turns change nothing until the next assignment. */
   boolean isIdle() {
-    return assignedCount == 0 && sentTasks.isEmpty() && committingShare < SMOOTHING_FACTOR;
+    return assignedCount == 0 && sentTasks.isEmpty();
   }
 
   /** Moves to the next worker if the slice of the current one has ended. */
@@ -127,21 +118,6 @@ final class WorkerPool {
     if (isBehind || nowNanos - sliceStartNanos > SLICE_NANOS) {
       advance();
     }
-  }
-
-  /** Short handlers mostly wait for the log on an idle node too, so only slow commits count. */
-  void endTurn(boolean areCommitsSlow) {
-    double share =
-        assignedCount == 0 || !areCommitsSlow ? 0 : (double) committingCount / assignedCount;
-    committingShare += SMOOTHING_FACTOR * (share - committingShare);
-  }
-
-  /**
-   * Returns whether credits are held by tasks that wait for this node's log. If so, less other work
-   * on this node makes handlers faster. If not, the workers are slow or absent, and it does not.
-   */
-  boolean isLimitedByCommits() {
-    return committingShare > MIN_COMMITTING_SHARE;
   }
 
   /** Notes that a run is due and no worker can take it. */

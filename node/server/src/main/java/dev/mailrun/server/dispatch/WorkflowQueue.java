@@ -55,8 +55,7 @@ final class WorkflowQueue {
    * A run that has left its queue and is being loaded.
    *
    * @param sweep the sweep that yielded the run, or null
-   * @param requeue returns the run to its queue if the credits run out while it loads. A live run
-   *     must stay in the live queue, which admission control counts.
+   * @param requeue returns the run to its queue if the credits run out while it loads
    */
   private record Candidate(
       String runId,
@@ -247,11 +246,6 @@ final class WorkflowQueue {
         && !hasSkippedInheritedRun
         && backlog.isIdle()
         && parked.isIdle();
-  }
-
-  /** Returns the number of live runs that wait because this node commits tasks too slowly. */
-  int countDelayedRuns() {
-    return pool.isLimitedByCommits() ? live.size() : 0;
   }
 
   private boolean startLiveRun(ArrayDeque<String> runIds, boolean isRedelivery) {

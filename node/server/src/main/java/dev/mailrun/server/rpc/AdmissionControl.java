@@ -45,16 +45,9 @@ public final class AdmissionControl {
             () -> waitingReadCount);
   }
 
-  /**
-   * Returns the refusal, or null if the caller must later call {@link #releaseCommand}.
-   *
-   * @param delayedRunCount the runs that earlier commands woke and that wait for this node. They
-   *     count as unfinished commands, so an overloaded node accepts only what it can also handle.
-   */
-  @Nullable CommandResult admitCommand(Command command, int delayedRunCount) {
-    if (!commandLimit.admitCommand(commandCount + delayedRunCount)
-        || commandBytes >= MAX_COMMAND_BYTES) {
-
+  /** Returns the refusal, or null if the caller must later call {@link #releaseCommand}. */
+  @Nullable CommandResult admitCommand(Command command) {
+    if (!commandLimit.admitCommand(commandCount) || commandBytes >= MAX_COMMAND_BYTES) {
       return NodeResults.OVERLOADED;
     }
     commandCount++;

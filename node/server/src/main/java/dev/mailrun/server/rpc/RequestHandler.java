@@ -182,7 +182,7 @@ public final class RequestHandler {
     CommandResult refusal =
         handler.addsData(command) && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
-            : admission.admitCommand(command, dispatcher.getDelayedRunCount());
+            : admission.admitCommand(command);
     if (refusal != null) {
       recordSend(kind, refusal, 0);
       return refusal;

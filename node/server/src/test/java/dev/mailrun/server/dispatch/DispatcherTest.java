@@ -1027,63 +1027,6 @@ class DispatcherTest {
   }
 
   @Test
-  void runsCountAsDelayedOnlyWhileCreditsWaitForTheLog() {
-    completeRunWithAFastCommit();
-    var worker = new TestWorker(harness, "build", 10);
-    for (int index = 0; index < 100; index++) {
-      harness.submit(createStart("run-" + index));
-    }
-    List<Task> tasks = worker.takeTasksAfter(50);
-    runTurns(50);
-    assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
-
-    harness.setCommitDelayMillis(500);
-    tasks.forEach(task -> worker.commit(createCompletion(task)));
-    runTurns(50);
-    assertThat(harness.dispatcher.getDelayedRunCount()).isEqualTo(90);
-
-    runTurns(600);
-    assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
-  }
-
-  @Test
-  void backlogOfASmallWorkerIsNotDelayedWhileCommitsAreFast() {
-    var worker = new TestWorker(harness, "build", 4);
-    IntStream.range(0, 500).forEach(index -> harness.submit(createStart("run-" + index)));
-    harness.advanceMillis(50);
-    harness.setCommitDelayMillis(10);
-
-    for (int round = 0; round < 20; round++) {
-      List<Task> tasks = worker.takeTasksAfter(1);
-      assertThat(tasks).hasSize(4);
-      tasks.forEach(task -> worker.commit(createCompletion(task)));
-      runTurns(12);
-      assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
-      worker.addCredits(4);
-    }
-  }
-
-  @Test
-  void runThatLoadsWhileTheCreditsRunOutStillCountsAsDelayed() {
-    completeRunWithAFastCommit();
-    var worker = new TestWorker(harness, "build", 0);
-    int runCount = 2_000; // More than the cache holds.
-    for (int index = 0; index < runCount; index++) {
-      harness.submit(createStart("run-" + index));
-    }
-    harness.advanceMillis(1_000);
-
-    worker.addCredits(10);
-    List<Task> tasks = worker.takeTasksAfter(50);
-
-    harness.setCommitDelayMillis(500);
-    tasks.forEach(task -> worker.commit(createCompletion(task)));
-    runTurns(50);
-
-    assertThat(harness.dispatcher.getDelayedRunCount()).isEqualTo(runCount - 10);
-  }
-
-  @Test
   void workerThatKeepsUpGetsConsecutiveTasksUntilItsSliceEnds() {
     List<Integer> workerIndexes = dispatchOneTaskEvery5Millis(200, true);
 
@@ -1098,51 +1041,6 @@ class DispatcherTest {
   @Test
   void tasksOfSlowHandlersSpreadOverAllWorkers() {
     assertThat(dispatchOneTaskEvery5Millis(12, false)).hasSize(12).contains(0, 1, 2, 3);
-  }
-
-  @Test
-  void backlogOfASmallWorkerIsNotDelayedWhileCommitsAreAlwaysSlow() {
-    verifySlowCommitsDelayNoBacklog(0);
-  }
-
-  private void verifySlowCommitsDelayNoBacklog(int uncheckedRoundCount) {
-    var worker = new TestWorker(harness, "build", 4);
-    IntStream.range(0, 500).forEach(index -> harness.submit(createStart("run-" + index)));
-    harness.advanceMillis(50);
-    harness.setCommitDelayMillis(80);
-
-    for (int round = 0; round < uncheckedRoundCount + 20; round++) {
-      worker.takeTasksAfter(1).forEach(task -> worker.commit(createCompletion(task)));
-      runTurns(70);
-      if (round >= uncheckedRoundCount) {
-        assertThat(harness.dispatcher.getDelayedRunCount()).isZero();
-      }
-      runTurns(12);
-      worker.addCredits(4);
-    }
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/new-small-worker-overloads-nodes.md")
-  void backlogOfASmallWorkerIsNotDelayedAfterCommitsHaveBecomeSlow() {
-    completeRunWithAFastCommit();
-
-    verifySlowCommitsDelayNoBacklog(0);
-  }
-
-  @Test
-  void backlogOfASmallWorkerIsDelayedOnlyDuringATrialAfterCommitsHaveBecomeSlow() {
-    completeRunWithAFastCommit();
-
-    // The change looks like an overload until refusals have been tried for a second.
-    verifySlowCommitsDelayNoBacklog(25);
-  }
-
-  private void completeRunWithAFastCommit() {
-    harness.submit(createStart("fast"));
-    var worker = new TestWorker(harness, "build", 1);
-    worker.commit(createCompletion(worker.takeTasksAfter(50).getFirst()));
-    harness.advanceMillis(50);
   }
 
   /** Returns, for each task, the index of the one of four workers that received it. */

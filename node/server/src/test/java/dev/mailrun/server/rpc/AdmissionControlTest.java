@@ -15,15 +15,15 @@ class AdmissionControlTest {
   private final Command send = TestCommands.createSend("run");
 
   @Test
-  void delayedRunsAndCommandsShareOneLimit() {
-    int delayedRunCount = CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT - 1;
-
-    assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
-    assertThat(admission.admitCommand(send, delayedRunCount))
+  void commandBeyondTheLimitIsRefusedUntilAnotherIsReleased() {
+    for (int count = 0; count < CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT; count++) {
+      assertThat(admission.admitCommand(send)).isNull();
+    }
+    assertThat(admission.admitCommand(send))
         .extracting(CommandResult::getCode)
         .isEqualTo(RESULT_CODE_OVERLOADED);
 
     admission.releaseCommand(send.getSerializedSize());
-    assertThat(admission.admitCommand(send, delayedRunCount)).isNull();
+    assertThat(admission.admitCommand(send)).isNull();
   }
 }

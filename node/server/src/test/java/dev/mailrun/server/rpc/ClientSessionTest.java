@@ -22,6 +22,7 @@ import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.StubClusterClock;
 import dev.mailrun.server.partition.LeaderHarness;
@@ -475,6 +476,32 @@ class ClientSessionTest {
 
     assertThat(listResultCodes())
         .containsExactly(ResultCode.RESULT_CODE_DISK_FULL, RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void backlogOfASmallWorkerCausesNoRefusalAfterCommitsHaveBecomeSlow() throws Exception {
+    var worker = new TestWorker(harness, "build", 5);
+    for (int index = 0; index < 4_000; index++) {
+      harness.submit(TestCommands.createStart("run-" + index));
+    }
+    List<Task> tasks = worker.takeTasksAfter(50);
+    worker.commit(TestCommands.createCompletion(tasks.getFirst()));
+    harness.advanceMillis(50);
+    harness.setCommitDelayMillis(500);
+    tasks.stream().skip(1).forEach(task -> worker.commit(TestCommands.createCompletion(task)));
+    for (int turn = 0; turn < 100; turn++) {
+      harness.turns.requestTurn();
+      harness.advanceMillis(1);
+    }
+    var frame = ClientFrame.newBuilder();
+    for (int index = 0; index < 3_000; index++) {
+      frame.addRequestsBuilder().setId(index).setCommand(TestCommands.createStart("new-" + index));
+    }
+
+    sendFrame(frame);
+    harness.advanceMillis(1_000);
+
+    assertThat(listResultCodes()).hasSize(3_000).containsOnly(ResultCode.RESULT_CODE_STARTED);
   }
 
   private static Request.Builder createLongPoll() {
