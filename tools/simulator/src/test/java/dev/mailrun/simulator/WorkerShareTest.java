@@ -3,21 +3,27 @@ package dev.mailrun.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.workload.Operator;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Small workers share several workflows whose handlers last for a random number of rounds. After
@@ -26,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class WorkerShareTest {
   private static final List<String> WORKFLOWS = List.of("first", "second", "third");
 
-  /** Nodes compete for a worker's last handler, and a task that loses moves on after 750 ms. */
+  /** A task that crosses the revocation of its credit moves on after 750 ms. */
   private static final Duration ROUND_DURATION = Duration.ofSeconds(4);
 
   private record Handler(String workflow, Runnable completion) {}
@@ -84,6 +90,60 @@ class WorkerShareTest {
 
       workers.forEach(this::verifyShares);
     }
+  }
+
+  /** The mean is 20 tasks. Equal shares for nodes and partitions would give those runs 6 each. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void runsOfACrowdedPartitionGetTheirShareOfTheOnlyHandler(long seed) {
+    Simulation simulation = Simulation.start(Scenario.PARKED_RETRY, seed, null);
+    var operator =
+        new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
+    Map<String, Integer> taskCountsByRunId = new TreeMap<>();
+    for (int index = 0; taskCountsByRunId.size() < 24; index++) {
+      if (isInCrowdedPartition("run-" + index) || taskCountsByRunId.size() < 9) {
+        taskCountsByRunId.put("run-" + index, 0);
+      }
+    }
+    Workflow<Void, Boolean> handler =
+        (context, _) -> {
+          while (true) {
+            context.step(
+                "count",
+                Integer.class,
+                _ -> taskCountsByRunId.merge(context.runId(), 1, Integer::sum));
+            context.sleep(Duration.ofMillis(100));
+          }
+        };
+    List<WorkflowDefinition<?>> definitions =
+        List.of(WorkflowDefinition.of("first", Void.class, handler));
+    simulation.cluster.addWorker(definitions);
+    SimulatedWorker worker = simulation.cluster.getWorkers().getLast();
+    worker.setMaxConcurrentTasks(1);
+    Queue<Runnable> completions = new ArrayDeque<>();
+    worker.interceptHandlers((_, completion) -> completions.add(completion));
+    worker.deploy("build", definitions);
+    var start = StartRun.newBuilder().setWorkflow("first");
+    operator.executeCommands(
+        taskCountsByRunId.keySet().stream()
+            .map(runId -> Command.newBuilder().setRunId(runId).setStart(start).build()));
+
+    for (int count = 0; count < 20 * taskCountsByRunId.size(); count++) {
+      simulation.scheduler.runFor(Duration.ofMillis(300));
+      Stream.ofNullable(completions.poll()).forEach(Runnable::run);
+    }
+
+    IntSummaryStatistics crowdedCounts =
+        taskCountsByRunId.keySet().stream()
+            .filter(WorkerShareTest::isInCrowdedPartition)
+            .mapToInt(taskCountsByRunId::get)
+            .summaryStatistics();
+    assertThat(crowdedCounts.getAverage()).isGreaterThan(8);
+    assertThat(crowdedCounts.getMin()).isGreaterThanOrEqualTo(3);
+  }
+
+  private static boolean isInCrowdedPartition(String runId) {
+    return Slots.computeSlot(runId) < 16;
   }
 
   private void verifyShares(WorkerState worker) {

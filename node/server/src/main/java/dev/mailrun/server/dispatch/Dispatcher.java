@@ -24,6 +24,7 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,6 +60,9 @@ public final class Dispatcher {
 
   /** The pools that have had assignments lately. Only they take part in turns. */
   private final Set<WorkerPool> activePools = new LinkedHashSet<>();
+
+  /** The pools whose runs have waited since one found no credit. */
+  private final Set<WorkerPool> starvedPools = new LinkedHashSet<>();
 
   private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
@@ -111,6 +115,17 @@ public final class Dispatcher {
 
   private void endTurn() {
     activePools.removeIf(WorkerPool::isIdle);
+    for (Iterator<WorkerPool> pools = starvedPools.iterator(); pools.hasNext(); ) {
+      WorkerPool pool = pools.next();
+      int runCount = 0;
+      for (PartitionDispatcher partition : partitionsById.values()) {
+        runCount += partition.countWaitingRuns(pool.workflow);
+      }
+      pool.reportWaitingRuns(runCount);
+      if (runCount == 0) {
+        pools.remove();
+      }
+    }
   }
 
   /** Notes that workers can connect from now on. */
@@ -340,7 +355,7 @@ public final class Dispatcher {
   @Nullable WorkerPool getOrCreatePool(String workflow) {
     WorkerPool pool = poolsByWorkflow.get(workflow);
     if (pool == null && poolsByWorkflow.size() < MAX_WORKFLOWS_PER_NODE) {
-      pool = new WorkerPool(workflow);
+      pool = new WorkerPool(workflow, starvedPools::add);
       poolsByWorkflow.put(workflow, pool);
       for (PartitionDispatcher partition : partitionsById.values()) {
         partition.addWorkflow(pool);

@@ -189,6 +189,11 @@ final class PartitionDispatcher implements Leadership.Service {
     return pauseDetector.checkLeadership() && !isolated;
   }
 
+  int countWaitingRuns(String workflow) {
+    WorkflowQueue queue = queuesByWorkflow.get(workflow);
+    return queue == null ? 0 : queue.countWaitingRuns();
+  }
+
   @Override
   public void onEnd() {
     onEnd.run();

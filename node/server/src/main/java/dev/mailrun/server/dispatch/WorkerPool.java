@@ -6,6 +6,7 @@ import dev.mailrun.server.partition.Scheduler.FlowGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class WorkerPool {
   final String workflow;
   final FlowGroup flowGroup = new FlowGroup();
   final RemoteBuilds remoteBuilds = new RemoteBuilds();
+  private final Consumer<WorkerPool> starvationListener;
   private final List<WorkerSession> sessions = new ArrayList<>();
 
   private int currentIndex;
@@ -35,15 +37,21 @@ final class WorkerPool {
   private boolean starved;
   private int assignedCount;
   private int recentTaskBytes;
+  private int reportedRunCount;
 
   private record SentTask(Assignment assignment, long sentNanos) {}
 
-  WorkerPool(String workflow) {
+  /** {@code starvationListener} learns that a run has found no worker with a credit. */
+  WorkerPool(String workflow, Consumer<WorkerPool> starvationListener) {
     this.workflow = workflow;
+    this.starvationListener = starvationListener;
   }
 
   void add(WorkerSession session) {
     sessions.add(session);
+    if (reportedRunCount > 0) {
+      session.link.sendWaitingRunCount(workflow, reportedRunCount);
+    }
   }
 
   void remove(WorkerSession session) {
@@ -123,6 +131,15 @@ final class WorkerPool {
   /** Notes that a run is due and no worker can take it. */
   void markStarved() {
     starved = true;
+    starvationListener.accept(this);
+  }
+
+  /** Tells the workers how many runs wait for a credit, if that has more than doubled or halved. */
+  void reportWaitingRuns(int runCount) {
+    if (runCount > 2 * reportedRunCount || 2 * runCount < reportedRunCount) {
+      reportedRunCount = runCount;
+      sessions.forEach(session -> session.link.sendWaitingRunCount(workflow, runCount));
+    }
   }
 
   /** Returns whether a run has waited for a worker since the previous call. */

@@ -40,6 +40,8 @@ public final class WorkerSession {
 
     void sendTaskNotice(TaskNotice notice);
 
+    void sendWaitingRunCount(String workflow, int runCount);
+
     /** Asks the worker to attach to the node at {@code clientAddress} as well. */
     void sendAttachAddress(String clientAddress);
   }

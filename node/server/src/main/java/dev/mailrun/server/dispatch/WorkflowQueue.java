@@ -108,6 +108,7 @@ final class WorkflowQueue {
   private boolean hasSkippedInheritedRun;
 
   private int loadingCount;
+  private long deferralEndTime;
 
   WorkflowQueue(
       TaskRouter router,
@@ -219,7 +220,7 @@ final class WorkflowQueue {
       releasedCount--;
     }
     if (!live.isEmpty()) {
-      leadership.getScheduler().offerFlow(liveFlow);
+      leadership.getScheduler().offerFlow(liveFlow, live.size());
     }
     if (reclaimWindow.isOpen()) {
       if (reclaimWindow.isExtended()) {
@@ -246,6 +247,16 @@ final class WorkflowQueue {
         && !hasSkippedInheritedRun
         && backlog.isIdle()
         && parked.isIdle();
+  }
+
+  /** Returns about how many runs in memory need a credit, now or after a deferral. */
+  int countWaitingRuns() {
+    long now = leadership.getTime();
+    int count = live.size() + released.size() + loadingCount + (now <= deferralEndTime ? 1 : 0);
+    for (ParkedSweep sweep : sweepsByBuildId.values()) {
+      count += sweep.queue.estimateDueRunCount(END_OF_TIME);
+    }
+    return count + backlog.estimateDueRunCount(now) + parked.estimateDueRunCount(now);
   }
 
   private boolean startLiveRun(ArrayDeque<String> runIds, boolean isRedelivery) {
@@ -397,7 +408,8 @@ final class WorkflowQueue {
   private void deferRun(Table index, RunHandle run) {
     pool.markStarved();
     DueQueue queue = index == Table.PARKED ? parked : backlog;
-    queue.addRun(createEntry(run, leadership.getTime() + DEFERRAL_MILLIS));
+    deferralEndTime = leadership.getTime() + DEFERRAL_MILLIS;
+    queue.addRun(createEntry(run, deferralEndTime));
   }
 
   private void requestTurn() {

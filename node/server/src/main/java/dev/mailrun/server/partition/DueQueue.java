@@ -80,6 +80,11 @@ public final class DueQueue {
     return buffer.hasReadyRun(now, groupFilter);
   }
 
+  /** Returns 0 if no run is due, and otherwise the number of runs in the buffer. */
+  public int estimateDueRunCount(long now) {
+    return hasDueRun(now) ? buffer.getSize() : 0;
+  }
+
   /** Removes a due run. A turn follows, in which {@link #refill} sees the free space. */
   public @Nullable DueRun pollDueRun(long now) {
     DueRun run = buffer.pollReadyRun(now, groupFilter);
@@ -131,7 +136,7 @@ public final class DueQueue {
       leadership.getReplica().requestCheckpoint();
     }
     if (hasDueRun) {
-      leadership.getScheduler().offerFlow(flow);
+      leadership.getScheduler().offerFlow(flow, buffer.getSize());
     }
   }
 

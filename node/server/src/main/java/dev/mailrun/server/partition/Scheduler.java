@@ -1,5 +1,8 @@
 package dev.mailrun.server.partition;
 
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
   /** An item takes one token, and another for each multiple of this size. */
   private static final int BYTES_PER_TOKEN = 16 << 10;
+
+  /** The virtual time that an item of weight 1 takes. */
+  private static final long UNIT_ITEM_TIME = 1 << 15;
 
   /** The kinds of work, in descending order of weight. */
   public enum WorkClass {
@@ -51,6 +57,10 @@ public final class Scheduler {
     private final @Nullable FlowGroup group;
     private final BooleanSupplier startItem;
     private long virtualTime;
+    private int itemCount;
+
+    /** The virtual time that one item takes. */
+    private long itemTime;
 
     /** The part of the group's {@code skippedTime} that {@code virtualTime} includes. */
     private long skippedTime;
@@ -105,7 +115,35 @@ public final class Scheduler {
 
   /** Makes {@code flow} take part in the current turn. It is called at most once per turn. */
   public void offerFlow(Flow flow) {
+    offerFlow(flow, 1);
+  }
+
+  /** Does the same for a flow whose queue has {@code itemCount} items. */
+  public void offerFlow(Flow flow, int itemCount) {
+    flow.itemCount = itemCount;
     readyFlows.add(flow);
+  }
+
+  /**
+   * The flows of one group and class, which are one workflow's queues in several partitions, divide
+   * half of their weight evenly and half by length. So a run in a long queue waits at most twice as
+   * long as in a single queue, and one in a short queue twice as long as with equal weights.
+   */
+  private void weighFlows() {
+    record FlowKind(FlowGroup group, WorkClass workClass) {}
+    Map<FlowKind, IntSummaryStatistics> lengthsByKind = new HashMap<>();
+    for (Flow flow : readyFlows) {
+      if (flow.group != null) {
+        var kind = new FlowKind(flow.group, flow.workClass);
+        lengthsByKind.computeIfAbsent(kind, _ -> new IntSummaryStatistics()).accept(flow.itemCount);
+      }
+    }
+    for (Flow flow : readyFlows) {
+      IntSummaryStatistics lengths =
+          flow.group == null ? null : lengthsByKind.get(new FlowKind(flow.group, flow.workClass));
+      double factor = lengths == null ? 1 : (1 + flow.itemCount / lengths.getAverage()) / 2;
+      flow.itemTime = Math.round(UNIT_ITEM_TIME / (factor * flow.workClass.weight));
+    }
   }
 
   /** Returns the second token of a timeout whose task has to wait, and will take its own. */
@@ -123,12 +161,13 @@ public final class Scheduler {
   /** Charges an item of {@code flow} like {@code itemCount} further ones, also in its share. */
   void chargeItems(Flow flow, int itemCount) {
     budget.takeTokens(itemCount * flow.workClass.tokenCount);
-    flow.virtualTime += (long) itemCount * WorkClass.LIVE_TASK.weight / flow.workClass.weight;
+    flow.virtualTime += itemCount * flow.itemTime;
   }
 
   /** Starts items of the offered flows until each is empty, blocked or out of tokens. */
   void serveFlows() {
     budget.refillTokens(context.loop().getNanoTime());
+    weighFlows();
     boolean isThrottled = false;
     for (Flow flow = readyFlows.poll(); flow != null; flow = readyFlows.poll()) {
       long startTime = flow.virtualTime;

@@ -426,6 +426,11 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   @Override
+  public void sendWaitingRunCount(String workflow, int runCount) {
+    getOutput().header.putWaitingRunCounts(workflow, runCount);
+  }
+
+  @Override
   public void sendAttachAddress(String clientAddress) {
     getOutput().header.addAttachAddresses(clientAddress);
   }
@@ -455,7 +460,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     output = null;
     if (frame != null && !closed && connection != null) {
       if (worker != null) {
-        frame.header.setWorkerCount(worker.getSmallestPoolSize());
+        frame.header.setWorkerCount(worker.getSmallestPoolSize()).setReportsWaitingRuns(true);
         lastSentNanos.ifPresent(frame.header::setAcknowledgedNanos);
         ClusterClock.Interval interval = service.getClock().getInterval();
         frame.header.setEarliestMillis(interval == null ? 0 : interval.earliest());

@@ -34,7 +34,6 @@ import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -222,26 +221,24 @@ class DispatcherTest {
   }
 
   @Test
-  @ExpectedToFail("Queues get equal shares, however many runs wait in each")
-  void runsInQueuesOfDifferentLengthsGetSimilarSharesOfABusyWorker() {
-    Command.Builder start = createStart("only").toBuilder();
-    start.getStartBuilder().setWorkflow("other");
-    harness.submit(start.build());
-    IntStream.range(0, 17).forEach(index -> harness.submit(createStart("run-" + index)));
-    var worker = new TestWorker(harness, TestWorker.createHello("build").addWorkflows("other"), 0);
-    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
-    harness.advanceMillis(ReconnectPeriod.MAX_DURATION_MILLIS);
-    List<String> runIds = new ArrayList<>();
+  void workersLearnWhenTheNumberOfWaitingRunsHasDoubledOrHalved() {
+    var worker = new TestWorker(harness, "build", 1);
+    harness.submit(createStart("served"));
+    assertThat(worker.takeTasksAfter(50)).hasSize(1);
+    assertThat(worker.waitingRunCounts).isEmpty();
 
-    for (int count = 0; count < 180; count++) {
-      harness.advanceMillis(200);
+    for (int index = 0; index < 8; index++) {
+      harness.submit(createStart("run-" + index));
+      harness.advanceMillis(50);
+    }
+    var lateWorker = new TestWorker(harness, "build", 0);
+    for (int count = 0; count < 8; count++) {
       worker.addCredits(1);
-      Task task = worker.takeTasksAfter(50).getFirst();
-      runIds.add(task.getRunId());
-      worker.commit(createWait(task, harness.getTime() + 100));
+      harness.advanceMillis(50);
     }
 
-    assertThat(Collections.frequency(runIds, "only")).isBetween(5, 20);
+    assertThat(worker.waitingRunCounts).containsExactly(1, 3, 7, 3, 1, 0);
+    assertThat(lateWorker.waitingRunCounts).containsExactly(7, 3, 1, 0);
   }
 
   @Test

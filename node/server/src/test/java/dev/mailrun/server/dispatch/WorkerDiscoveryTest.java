@@ -148,6 +148,9 @@ class WorkerDiscoveryTest {
     public void sendTaskNotice(TaskNotice notice) {}
 
     @Override
+    public void sendWaitingRunCount(String workflow, int runCount) {}
+
+    @Override
     public void sendAttachAddress(String clientAddress) {
       loop.schedule(LATENCY_NANOS, () -> attachTo(nodes.get(Integer.parseInt(clientAddress) - 1)));
     }

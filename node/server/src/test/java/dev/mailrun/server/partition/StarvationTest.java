@@ -6,10 +6,14 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.server.partition.Scheduler.Flow;
 import dev.mailrun.server.partition.Scheduler.WorkClass;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +89,29 @@ class StarvationTest {
     }
 
     assertThat(servedClasses.stream().filter(WorkClass.LIVE_TASK::equals).count()).isEqualTo(80);
+  }
+
+  @Test
+  void queuesOfOneWorkflowShareCreditsHalfEvenlyAndHalfByLength() {
+    var scheduler = new Scheduler(harness.partitions.getContext());
+    var group = new Scheduler.FlowGroup();
+    var credits = new Semaphore(0);
+    List<Integer> servedLengths = new ArrayList<>();
+    Map<Flow, Integer> lengthsByFlow = new LinkedHashMap<>();
+    for (int length : List.of(1, 1, 1, 17)) {
+      BooleanSupplier startItem = () -> credits.tryAcquire() && servedLengths.add(length);
+      lengthsByFlow.put(new Flow(WorkClass.BACKLOG_TASK, group, startItem), length);
+    }
+
+    for (int turn = 0; turn < 200; turn++) {
+      harness.advanceMillis(10);
+      credits.release();
+      lengthsByFlow.forEach(scheduler::offerFlow);
+      scheduler.serveFlows();
+    }
+
+    // A quarter of one half, and 17/20 of the other.
+    assertThat(Collections.frequency(servedLengths, 17)).isBetween(108, 112);
   }
 
   @Test

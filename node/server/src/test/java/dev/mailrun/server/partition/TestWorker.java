@@ -23,6 +23,7 @@ public final class TestWorker implements WorkerSession.Link {
   private final List<Task> tasks = new ArrayList<>();
 
   public final List<TaskNotice> notices = new ArrayList<>();
+  public final List<Integer> waitingRunCounts = new ArrayList<>();
 
   public TestWorker(LeaderHarness harness, String buildId, int credits) {
     this(harness, createHello(buildId), credits);
@@ -97,6 +98,11 @@ public final class TestWorker implements WorkerSession.Link {
   @Override
   public void sendTask(Task task) {
     tasks.add(task);
+  }
+
+  @Override
+  public void sendWaitingRunCount(String workflow, int runCount) {
+    waitingRunCounts.add(runCount);
   }
 
   @Override

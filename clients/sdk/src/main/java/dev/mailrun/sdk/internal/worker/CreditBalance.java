@@ -5,14 +5,11 @@ package dev.mailrun.sdk.internal.worker;
  * the balance negative. Stopping at 0, here or on the node, would let the two differ for good.
  */
 final class CreditBalance {
-  /** A balance up to this is not worth a frame that revokes it. */
-  private final long negligibleBalance;
-
   private long balance;
   private long lastTarget;
 
-  CreditBalance(long negligibleBalance) {
-    this.negligibleBalance = negligibleBalance;
+  long getBalance() {
+    return balance;
   }
 
   void subtract(long amount) {
@@ -32,12 +29,12 @@ final class CreditBalance {
   }
 
   /**
-   * Returns the change to send to the node. Unless {@code isFrameDue}, that is 0 while the balance
-   * is within a factor of 2 of {@code target}.
+   * Returns the change to send to the node. That is 0 for a balance from {@code target} to {@code
+   * maxBalance}, and also from half of {@code target} unless {@code isFrameDue}.
    */
-  long adjustTo(long target, boolean isFrameDue) {
+  long adjustTo(long target, long maxBalance, boolean isFrameDue) {
     boolean isLow = (isFrameDue ? balance : 2 * balance) < target;
-    long change = isLow || balance > Math.max(2 * target, negligibleBalance) ? target - balance : 0;
+    long change = isLow || balance > maxBalance ? target - balance : 0;
     balance += change;
     lastTarget = target;
     return change;

@@ -95,7 +95,7 @@ final class HandlerScheduler {
     return maxRunningCount - runningCount - queuedCount;
   }
 
-  int countFreeTasks() {
+  private int countFreeTasks() {
     long freeCount =
         Math.min(countFreeHandlers(), (long) maxRunningCount * MAX_TASKS_PER_HANDLER - taskCount);
     return Math.clamp(freeCount, 0, MAX_FREE_TASK_COUNT);
@@ -106,19 +106,17 @@ final class HandlerScheduler {
     return countAcceptableTasks(0, 0, countFreeTasks());
   }
 
-  boolean canAcceptTask(HostedWorkflow workflow) {
-    return countAcceptableTasks(workflow, countFreeTasks()) > 0;
+  int countAcceptableTasks(HostedWorkflow workflow) {
+    return countAcceptableTasks(workflow, countFreeTasks());
   }
 
-  /**
-   * Returns how many more tasks each workflow may get, if that is at most half of the free ones.
-   */
-  Map<String, Integer> computeWorkflowLimits() {
+  /** Returns how many more tasks each workflow may get, if that is below {@code creditCount}. */
+  Map<String, Integer> computeWorkflowLimits(int creditCount) {
     Map<String, Integer> limits = new LinkedHashMap<>();
     int freeCount = countFreeTasks();
     for (HostedWorkflow workflow : taskCountByWorkflow.keySet()) {
       int count = countAcceptableTasks(workflow, freeCount);
-      if (2 * count <= freeCount) {
+      if (count < creditCount) {
         limits.put(workflow.definition.name(), count);
       }
     }

@@ -15,7 +15,6 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.NodeConnection;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -36,8 +35,8 @@ final class NodeSession implements NodeConnection.Listener {
   /** Also shorter than the 2 s for which a new leader waits for a frozen worker. */
   private static final long LEASE_NANOS = MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS - 750);
 
-  /** A node might process a credit and its revocation in one turn, and so never send a task. */
-  private static final long MIN_OFFER_NANOS = MILLISECONDS.toNanos(50);
+  /** Longer than a round trip and a read from disk, and shorter than a tick. */
+  private static final long UNUSED_CREDIT_NANOS = MILLISECONDS.toNanos(200);
 
   /** How long a closing session waits for the acknowledgement of a revocation or a release. */
   private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
@@ -58,11 +57,12 @@ final class NodeSession implements NodeConnection.Listener {
     void onSessionClosed(NodeSession session, @Nullable String failure);
   }
 
+  final NodeDemand demand = new NodeDemand();
   private final EventLoop loop;
   private final Listener listener;
   private final NodeConnection connection;
-  private final CreditBalance taskCredits = new CreditBalance(0);
-  private final CreditBalance byteCredits = new CreditBalance(NEGLIGIBLE_CREDIT_BYTES);
+  private final CreditBalance taskCredits = new CreditBalance();
+  private final CreditBalance byteCredits = new CreditBalance();
   private final ArrivalClock arrivalClock = new ArrivalClock();
   private final long dialNanos;
   private volatile long leaseEndNanos;
@@ -71,11 +71,13 @@ final class NodeSession implements NodeConnection.Listener {
   private int openRequestCount;
   private int silentTickCount;
   private int workerCount;
-  private double demand;
+  private double recentTaskCount;
   private long lastTaskNanos;
   private @Nullable Map<String, Integer> reportedLimits;
-  private long offerEndNanos;
-  private boolean hasOfferedCredits;
+
+  /** When the node last had no credit, or used one. */
+  private long creditUseNanos;
+
   private boolean hasNewTasks;
   private boolean hasNewRequests;
   private boolean accepted;
@@ -97,7 +99,7 @@ final class NodeSession implements NodeConnection.Listener {
     this.dialNanos = loop.getNanoTime();
     this.lastTaskNanos = dialNanos;
     this.leaseEndNanos = lastTaskNanos;
-    this.offerEndNanos = lastTaskNanos;
+    this.creditUseNanos = lastTaskNanos;
     this.connection = new NodeConnection(address, context, hello, this);
     connection.setSilenceTimeoutNanos(NODE_TIMEOUT_NANOS);
     connection.enableHeartbeats();
@@ -142,13 +144,13 @@ final class NodeSession implements NodeConnection.Listener {
   }
 
   /** Returns the number of recent tasks, which each tick halves. */
-  double getDemand() {
-    return demand;
+  double getRecentTaskCount() {
+    return recentTaskCount;
   }
 
   void onTick() {
     // Tasks that are still held keep counting, or a slow step could use up a share of one.
-    demand = Math.max(demand / 2, taskCount);
+    recentTaskCount = Math.max(recentTaskCount / 2, taskCount);
     silentTickCount = taskCount == 0 ? 0 : silentTickCount + 1;
     if (silentTickCount == PING_AFTER_TICKS) {
       connection.ping();
@@ -162,7 +164,11 @@ final class NodeSession implements NodeConnection.Listener {
     connection.ping();
   }
 
-  /** Sets the part of the worker's free capacity that the node gets as credits. */
+  double getCapacityShare() {
+    return capacityShare;
+  }
+
+  /** Sets the node's part of the credits that the worker spreads in advance. */
   void setCapacityShare(double capacityShare) {
     this.capacityShare = capacityShare;
   }
@@ -187,9 +193,9 @@ final class NodeSession implements NodeConnection.Listener {
 
   void countDelivery(Task task) {
     lastTaskNanos = loop.getNanoTime();
-    demand++;
+    recentTaskCount++;
     hasNewTasks = true;
-    offerEndNanos = lastTaskNanos;
+    creditUseNanos = lastTaskNanos;
     taskCredits.subtract(1);
     byteCredits.subtract(HistoryBlocks.computeExpandedSize(task));
   }
@@ -278,68 +284,73 @@ final class NodeSession implements NodeConnection.Listener {
     connection.editNextFrame().setKnownMapVersion(knownVersion);
   }
 
-  /** Runs in every turn. Credits travel with commits, and alone only when they run low. */
-  void prepareFrame(
-      boolean takesTasks, int freeTaskCount, long freeBytes, Map<String, Integer> workflowLimits) {
-    if (connection.isReady()
-        && (tryUpdateOffer(freeTaskCount > 0, workflowLimits) || !takesTasks || retiring)) {
-      reportLimits(workflowLimits);
-      long taskChange =
-          takesTasks && !retiring
-              ? taskCredits.adjustTo(computeShare(freeTaskCount), hasNewRequests)
-              : taskCredits.revokeAll();
-      if (taskChange < 0) {
-        expectAcknowledgement();
-      }
-      long byteChange = byteCredits.adjustTo(computeShare(freeBytes), hasNewRequests);
-      if (taskChange != 0 || byteChange != 0) {
-        ClientFrame.Builder frame = connection.editNextFrame();
-        frame.setCredits(Math.toIntExact(frame.getCredits() + taskChange));
-        frame.setCreditBytes(frame.getCreditBytes() + byteChange);
-      }
+  /** Returns the unused credits in tasks, which are negative after a task crossed a revocation. */
+  int getCreditCount() {
+    return Math.toIntExact(taskCredits.getBalance());
+  }
+
+  /** Returns whether the node has left its credits unused for long, and restarts that period. */
+  boolean pollUnusedCredits() {
+    boolean isUnused =
+        getCreditCount() > 0 && loop.getNanoTime() - creditUseNanos >= UNUSED_CREDIT_NANOS;
+    creditUseNanos = isUnused ? loop.getNanoTime() : creditUseNanos;
+    return isUnused;
+  }
+
+  /** Credits travel with commits, and alone only when they run low or must be revoked. */
+  void grantCredits(int targetCount, boolean revokesExcess, long freeBytes) {
+    if (getCreditCount() <= 0) {
+      creditUseNanos = loop.getNanoTime();
+    }
+    long targetBytes = freeBytes <= 0 ? 0 : Math.max(1, Math.round(capacityShare * freeBytes));
+    long maxBytes = Math.max(2 * targetBytes, NEGLIGIBLE_CREDIT_BYTES);
+    long maxCount = revokesExcess ? targetCount : Long.MAX_VALUE;
+    sendCredits(
+        taskCredits.adjustTo(targetCount, maxCount, hasNewRequests),
+        byteCredits.adjustTo(targetBytes, maxBytes, hasNewRequests));
+  }
+
+  private void sendCredits(long taskChange, long byteChange) {
+    if (taskChange < 0) {
+      expectAcknowledgement();
+    }
+    if (taskChange != 0 || byteChange != 0) {
+      ClientFrame.Builder frame = connection.editNextFrame();
+      frame.setCredits(Math.toIntExact(frame.getCredits() + taskChange));
+      frame.setCreditBytes(frame.getCreditBytes() + byteChange);
+    }
+  }
+
+  /** Limits travel alone only if tasks have used them, or if one has halved or left 0. */
+  void reportLimits(Map<String, Integer> limits) {
+    Map<String, Integer> previous = reportedLimits;
+    if (previous == null
+        || (!(previous.isEmpty() && limits.isEmpty())
+            && (hasNewTasks || hasNewRequests || areOutdated(previous, limits)))) {
+      connection.editNextFrame().getWorkflowLimitsBuilder().clear().putAllTaskCounts(limits);
+      reportedLimits = limits;
+    }
+    hasNewTasks = false;
+  }
+
+  private static boolean areOutdated(Map<String, Integer> previous, Map<String, Integer> limits) {
+    return limits.entrySet().stream()
+            .anyMatch(
+                limit ->
+                    previous.getOrDefault(limit.getKey(), Integer.MAX_VALUE) > 2 * limit.getValue())
+        || previous.entrySet().stream()
+            .anyMatch(limit -> limit.getValue() == 0 && limits.getOrDefault(limit.getKey(), 1) > 0);
+  }
+
+  /** Ends every turn. */
+  void finishFrame(boolean takesTasks) {
+    if (connection.isReady() && (!takesTasks || retiring)) {
+      sendCredits(taskCredits.revokeAll(), 0);
     }
     hasNewRequests = false;
     if (retiring && taskCount == 0 && openRequestCount == 0 && tryDrain()) {
       close();
     }
-  }
-
-  /** Returns false if the update would withdraw an unused offer before {@link #offerEndNanos}. */
-  private boolean tryUpdateOffer(boolean hasCredits, Map<String, Integer> workflowLimits) {
-    Map<String, Integer> previous = reportedLimits == null ? Map.of() : reportedLimits;
-    if (hasCredits && (!hasOfferedCredits || blocksMoreWorkflows(previous, workflowLimits))) {
-      offerEndNanos = loop.getNanoTime() + MIN_OFFER_NANOS;
-    } else if ((!hasCredits || blocksMoreWorkflows(workflowLimits, previous))
-        && loop.getNanoTime() - offerEndNanos < 0) {
-      return false;
-    }
-    hasOfferedCredits = hasCredits;
-    return true;
-  }
-
-  /** Limits travel alone only if tasks have used them, or if one has reached or left 0. */
-  private void reportLimits(Map<String, Integer> workflowLimits) {
-    Map<String, Integer> previous = reportedLimits;
-    if (previous == null
-        || ((hasNewTasks || hasNewRequests) && !(previous.isEmpty() && workflowLimits.isEmpty()))
-        || blocksMoreWorkflows(workflowLimits, previous)
-        || blocksMoreWorkflows(previous, workflowLimits)) {
-      Map<String, Integer> shares = new LinkedHashMap<>(workflowLimits);
-      shares.replaceAll((workflow, count) -> Math.toIntExact(computeShare(count)));
-      connection.editNextFrame().getWorkflowLimitsBuilder().clear().putAllTaskCounts(shares);
-      reportedLimits = shares;
-    }
-    hasNewTasks = false;
-  }
-
-  private static boolean blocksMoreWorkflows(
-      Map<String, Integer> limits, Map<String, Integer> otherLimits) {
-    for (Map.Entry<String, Integer> limit : limits.entrySet()) {
-      if (limit.getValue() == 0 && otherLimits.getOrDefault(limit.getKey(), 1) > 0) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Sends pending releases first, so that the node does not count the close as a lost worker. */
@@ -352,6 +363,7 @@ final class NodeSession implements NodeConnection.Listener {
   @Override
   public void onFrame(NodeConnection source, NodeFrame frame) {
     workerCount = frame.getWorkerCount();
+    demand.readFrame(frame);
     arrivalClock.recordFrame(frame, loop.getNanoTime());
     silentTickCount = 0;
     if (frame.hasAcknowledgedNanos()) {
@@ -368,9 +380,5 @@ final class NodeSession implements NodeConnection.Listener {
   public void onClose(NodeConnection source, CommandResult reason) {
     leaseEndNanos = loop.getNanoTime();
     listener.onSessionClosed(this, retiring ? null : reason.getMessage());
-  }
-
-  private long computeShare(long freeAmount) {
-    return freeAmount <= 0 ? 0 : Math.max(1, Math.round(capacityShare * freeAmount));
   }
 }

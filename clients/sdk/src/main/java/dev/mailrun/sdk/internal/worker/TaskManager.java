@@ -90,7 +90,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     long halfBudgetBytes = Math.ceilDiv(settings.maxTaskBytes(), 2);
     this.scheduler =
         new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes, workflows.size());
-    this.creditAllocator = new CreditAllocator(scheduler);
+    this.creditAllocator = new CreditAllocator(scheduler, workflowsByName);
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
     this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, sessionOpener, this);
     workflows.forEach(workflow -> workflowsByName.put(workflow.definition.name(), workflow));
@@ -146,10 +146,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   void onTick() {
     reclaimer.onTick();
-    creditAllocator.onTick();
-    List<ActiveTask> overdueTasks = scheduler.listOverdueTasks(loop.getNanoTime());
-    overdueTasks.forEach(creditAllocator::onTaskOverdue);
-    overdueTasks.forEach(this::release);
+    scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
     scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
@@ -193,7 +190,6 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   void onSessionClosed(NodeSession session) {
-    creditAllocator.onSessionClosed(session);
     listTasksByToken(session).values().forEach(this::beginReclaim);
   }
 
@@ -213,13 +209,15 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     startHandlers();
     if (stopping
         || session.isRetiring()
-        || (frame.getTasksCount() > 0 && creditAllocator.hasLimits())) {
+        || frame.getWaitingRunCountsCount() > 0
+        || creditAllocator.hasExcessCredits()) {
       turns.requestTurn();
     }
   }
 
   private void addTask(NodeSession session, Task delivered) {
     session.countDelivery(delivered);
+    creditAllocator.onTaskDelivered(session);
     HostedWorkflow workflow = workflowsByName.get(delivered.getWorkflow());
     if (workflow == null || stopping || session.isRetiring()) {
       session.releaseIdleTask(delivered.getToken());
@@ -237,7 +235,6 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     unfinishedTasks.add(task);
     hasReceivedTask = true;
     scheduler.onTaskAdded(task);
-    creditAllocator.onTaskAdded(session, workflow);
     scheduler.enqueue(task, loop.getNanoTime());
     reclaimer.onTaskAdded(task);
     if (session.isLowOnCredits()) {
@@ -290,7 +287,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         task.transitionTo(State.EXECUTING);
         scheduler.onHandlerStarting(task, nowNanos);
         task.setMustYieldHandler(
-            task.hasUsedTimeSlice(nowNanos) && !scheduler.canAcceptTask(task.workflow));
+            task.hasUsedTimeSlice(nowNanos) && scheduler.countAcceptableTasks(task.workflow) == 0);
         task.handler.start(task);
       } else {
         awaitLease(task);
@@ -316,11 +313,18 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private void requeue(ActiveTask task) {
     tasksAwaitingLease.remove(task);
     task.transitionTo(State.QUEUED);
-    if (!task.hasUnrecordedWork() && scheduler.mustYieldMemory(task, loop.getNanoTime())) {
+    if (!task.hasUnrecordedWork() && mustYield(task)) {
       release(task);
     } else if (!releaseIfIdle(task)) {
       scheduler.enqueue(task, loop.getNanoTime());
     }
+  }
+
+  /** A task's commit may return before a waiting node can use the credit for its handler. */
+  private boolean mustYield(ActiveTask task) {
+    long nowNanos = loop.getNanoTime();
+    return scheduler.mustYieldMemory(task, nowNanos)
+        || (task.hasUsedTimeSlice(nowNanos) && creditAllocator.isLastHandlerAwaited(task.workflow));
   }
 
   /** Releases a task without unrecorded work if the worker stops or its leader may have changed. */

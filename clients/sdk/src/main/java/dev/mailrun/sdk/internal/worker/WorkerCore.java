@@ -207,6 +207,7 @@ public final class WorkerCore {
       }
     }
     selector.adjustSubset(workerCounts);
+    tasks.getCreditAllocator().onTick(sessions.values());
     tasks.onTick();
     if (tickCount % TICKS_PER_VERSION_WARNING == 0) {
       warnIfClusterIsOutdated();
@@ -269,10 +270,12 @@ public final class WorkerCore {
 
   /** Shares half of the free capacity evenly, and half by where recent tasks came from. */
   private void assignCapacityShares(int nodeCount) {
-    double totalDemand = sessions.values().stream().mapToDouble(NodeSession::getDemand).sum();
+    double totalDemand =
+        sessions.values().stream().mapToDouble(NodeSession::getRecentTaskCount).sum();
     for (NodeSession session : sessions.values()) {
       double share =
-          (1.0 / nodeCount + (session.getDemand() + 1.0 / nodeCount) / (totalDemand + 1)) / 2;
+          (1.0 / nodeCount + (session.getRecentTaskCount() + 1.0 / nodeCount) / (totalDemand + 1))
+              / 2;
       session.setCapacityShare(share);
     }
   }

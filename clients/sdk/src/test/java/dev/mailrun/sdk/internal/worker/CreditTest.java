@@ -44,6 +44,9 @@ class CreditTest {
   private final List<FakeNode> nodes = new ArrayList<>();
   private int nextPartitionId;
 
+  /** Without it, the nodes behave as those of 0.3.0. */
+  private boolean reportsWaitingRuns;
+
   @Test
   void nodesKeepGettingCreditsAfterRevocationsCrossedTasks() {
     startWorker(HandlerEnvironment.createInline(loop::getNanoTime, random), List.of());
@@ -112,6 +115,102 @@ class CreditTest {
     loop.advance(MILLISECONDS.toNanos(100));
 
     assertThat(nodes).map(node -> node.completedTaskCount).containsExactly(4, 4, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 16})
+  void creditsOfAllNodesNeverExceedTheFreeHandlers(int handlerCount) {
+    List<Runnable> executions = startWorkerWithNodes(handlerCount, 4, (context, input) -> 0);
+    int addedCount = 0;
+
+    for (int round = 0; round < 500; round++) {
+      int count = round < 300 ? random.nextInt(2) : 0;
+      nodes.get(random.nextInt(nodes.size())).addTasks(count);
+      addedCount += count;
+      loop.advance(MILLISECONDS.toNanos(60));
+      assertThat(nodes.stream().mapToInt(node -> node.credits).sum() + executions.size())
+          .isLessThanOrEqualTo(handlerCount);
+      if (nodes.stream().anyMatch(node -> node.waitingTaskCount > 0)) {
+        assertThat(executions).hasSize(handlerCount);
+      }
+      if (!executions.isEmpty() && (round >= 300 || random.nextInt(3) == 0)) {
+        executions.removeFirst().run();
+        loop.advance(MILLISECONDS.toNanos(60));
+      }
+    }
+
+    assertThat(nodes).allMatch(node -> node.idleReleaseCount == 0);
+    assertThat(nodes.stream().mapToInt(node -> node.completedTaskCount).sum())
+        .isEqualTo(addedCount);
+  }
+
+  @Test
+  void nodeWithMoreWaitingRunsGetsMoreOfTheOnlyHandler() {
+    List<Runnable> executions = startWorkerWithNodes(1, 2, (context, input) -> 0);
+    nodes.getFirst().addTasks(10_000);
+    nodes.getLast().addTasks(1_000_000);
+
+    for (int count = 0; count < 100; count++) {
+      loop.advance(MILLISECONDS.toNanos(100));
+      executions.removeFirst().run();
+    }
+
+    assertThat(nodes.getFirst().completedTaskCount).isBetween(24, 27);
+  }
+
+  @Test
+  void nodeThatCannotUseItsCreditDoesNotKeepTheOnlyHandler() {
+    List<Runnable> executions = startWorkerWithNodes(1, 2, (context, input) -> 0);
+    nodes.getFirst().deliver(NodeFrame.newBuilder().putWaitingRunCounts(WORKFLOW, 1_000));
+    loop.advance(MILLISECONDS.toNanos(50));
+
+    nodes.getLast().addTasks(1);
+    loop.advance(MILLISECONDS.toNanos(500));
+
+    assertThat(executions).hasSize(1);
+  }
+
+  @Test
+  void distantNodeGetsTheHandlerOfARunWithEndlessLongSteps() {
+    List<Runnable> executions =
+        startWorkerWithNodes(
+            1,
+            2,
+            (context, input) -> {
+              while (true) {
+                context.step("work", Integer.class, step -> 0);
+              }
+            });
+    nodes.getFirst().continuesAfterSteps = true;
+    nodes.getFirst().addTasks(1);
+    loop.advance(MILLISECONDS.toNanos(100));
+    nodes.getLast().dispatchDelayNanos = MILLISECONDS.toNanos(100);
+    nodes.getLast().addTasks(1);
+
+    for (int count = 0; count < 8 && nodes.getLast().waitingTaskCount > 0; count++) {
+      executions.removeFirst().run();
+      loop.advance(MILLISECONDS.toNanos(1_000));
+    }
+
+    assertThat(nodes.getLast().waitingTaskCount).isZero();
+    assertThat(nodes.getLast().idleReleaseCount).isZero();
+  }
+
+  /** Returns the executions that have not ended. The nodes report their waiting runs. */
+  private List<Runnable> startWorkerWithNodes(
+      int handlerCount, int nodeCount, Workflow<Integer, ?> handler) {
+    List<Runnable> executions = new ArrayList<>();
+    reportsWaitingRuns = true;
+    startWorker(
+        new HandlerEnvironment(executions::add, false, () -> 0, () -> 0, random),
+        new WorkerSettings(List.of("host-0:1"), "", "worker", "build", handlerCount, 1 << 28, 0),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    for (int index = 1; index < nodeCount; index++) {
+      nodes.getFirst().deliver(NodeFrame.newBuilder().addAttachAddresses("host-" + index + ":1"));
+    }
+    loop.advance(MILLISECONDS.toNanos(1_000));
+    nodes.forEach(node -> node.endsTasks = true);
+    return executions;
   }
 
   @Test
@@ -382,6 +481,7 @@ class CreditTest {
   private final class FakeNode extends ManualConnection {
     int credits;
     int waitingTaskCount;
+    int reportedTaskCount;
     int completedTaskCount;
     int idleReleaseCount;
     long dispatchDelayNanos;
@@ -397,9 +497,14 @@ class CreditTest {
         credits--;
         deliver(NodeFrame.newBuilder().addTasks(Task.newBuilder().setWorkflow(WORKFLOW)));
       }
+      if (reportsWaitingRuns && waitingTaskCount != reportedTaskCount) {
+        reportedTaskCount = waitingTaskCount;
+        deliver(NodeFrame.newBuilder().putWaitingRunCounts(WORKFLOW, waitingTaskCount));
+      }
     }
 
     void deliver(NodeFrame.Builder frame) {
+      frame.setReportsWaitingRuns(reportsWaitingRuns);
       deliver(frame.build(), READ_INTERVAL_NANOS - loop.getNanoTime() % READ_INTERVAL_NANOS);
     }
 

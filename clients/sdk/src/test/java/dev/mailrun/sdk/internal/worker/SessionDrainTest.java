@@ -104,9 +104,10 @@ final class SessionDrainTest {
     }
   }
 
-  /** Assigns a task just before a revocation arrives. A close discards the frames in transit. */
+  /** Assigns a task just before its last credit is revoked. A close discards frames in transit. */
   private final class FakeNode extends ManualConnection {
     final List<TaskToken> idleReleasedTasks = new ArrayList<>();
+    int credits;
     boolean hasResponse;
     boolean isPaused;
     boolean isReset;
@@ -126,7 +127,8 @@ final class SessionDrainTest {
       }
       idleReleasedTasks.addAll(frame.getIdleReleasedTasksList());
       var answer = NodeFrame.newBuilder().setAcknowledgedNanos(frame.getSentNanos());
-      if (frame.getCredits() < 0) {
+      credits += frame.getCredits();
+      if (frame.getCredits() < 0 && credits == 0) {
         answer.addTasksBuilder().setToken(TOKEN);
       }
       if (hasResponse) {
