@@ -12,6 +12,9 @@ import java.util.function.LongSupplier;
  * Spaces turns by the load. A turn costs packets, wake-ups and an fsync on each replica however
  * little it carries, so a busy node waits to share that cost and a quiet one does not.
  *
+ * <p>Only clients' commands lengthen the linger. The commits and deliveries that follow from one of
+ * them form a chain, each of whose links lingers again.
+ *
  * <p>The linger is that of full load, divided by a power of two, and its periods count from the
  * epoch of cluster time. All leaders therefore propose at the same instants, and their entries
  * share a follower's fsyncs. Forwarded requests and clock rounds leave three eighths of a period
@@ -22,7 +25,7 @@ final class LingerPolicy {
   private static final long MILLISECOND_NANOS = MILLISECONDS.toNanos(1);
 
   /** The rate for the maximum linger. Each halving of the rate halves the linger. */
-  private static final long FULL_COMMANDS_PER_SECOND = 4_000;
+  private static final long FULL_CLIENT_COMMANDS_PER_SECOND = 2_000;
 
   /** A linger at lower rates would mainly slow the callers that wait for each answer. */
   private static final int MAX_HALVINGS = 2;
@@ -43,9 +46,11 @@ final class LingerPolicy {
   private final TurnScheduler forwardingTurns;
   private final ClusterClock clock;
   private final LongSupplier commandCount;
+  private final LongSupplier clientCommandCount;
   private final long maxLingerNanos;
   private long windowStartNanos;
   private long windowStartCount;
+  private long windowStartClientCount;
   private long epochNanos;
 
   LingerPolicy(
@@ -54,12 +59,14 @@ final class LingerPolicy {
       TurnScheduler forwardingTurns,
       ClusterClock clock,
       LongSupplier commandCount,
+      LongSupplier clientCommandCount,
       Duration maxLinger) {
     this.loop = loop;
     this.turns = turns;
     this.forwardingTurns = forwardingTurns;
     this.clock = clock;
     this.commandCount = commandCount;
+    this.clientCommandCount = clientCommandCount;
     this.maxLingerNanos = maxLinger.toNanos();
     this.windowStartNanos = loop.getNanoTime();
   }
@@ -72,9 +79,11 @@ final class LingerPolicy {
     long count = commandCount.getAsLong() - windowStartCount;
     windowStartNanos += elapsedNanos;
     windowStartCount += count;
-    double commandsPerSecond = (double) count * 1e9 / (double) elapsedNanos;
+    long clientCount = clientCommandCount.getAsLong() - windowStartClientCount;
+    windowStartClientCount += clientCount;
+    double seconds = (double) elapsedNanos / 1e9;
     boolean hasBusyRun = turns.pollAwaitedTurnCount() >= MIN_AWAITED_TURNS;
-    long lingerNanos = computeLingerNanos(commandsPerSecond);
+    long lingerNanos = computeLingerNanos((double) count / seconds, (double) clientCount / seconds);
     turns.setLingerNanos(lingerNanos);
     forwardingTurns.setLingerNanos(lingerNanos);
     loop.setPollIntervalNanos(hasBusyRun ? 0 : lingerNanos / POLLS_PER_LINGER);
@@ -84,12 +93,12 @@ final class LingerPolicy {
     }
   }
 
-  private long computeLingerNanos(double commandsPerSecond) {
+  private long computeLingerNanos(double commandsPerSecond, double clientCommandsPerSecond) {
     if (commandsPerSecond >= HEAVY_COMMANDS_PER_SECOND) {
       return maxLingerNanos / 2;
     }
     for (int halvingCount = 0; halvingCount <= MAX_HALVINGS; halvingCount++) {
-      if (commandsPerSecond >= (double) (FULL_COMMANDS_PER_SECOND >> halvingCount)) {
+      if (clientCommandsPerSecond >= (double) (FULL_CLIENT_COMMANDS_PER_SECOND >> halvingCount)) {
         return maxLingerNanos >> halvingCount;
       }
     }

@@ -80,6 +80,7 @@ public final class Node {
   private final Partitions partitions;
   private final ClusterMember member;
   private final Dispatcher dispatcher;
+  private final RequestHandler requestHandler;
   private final ClientService clientService;
   private final ClusterClient client;
   private final WorkerDiscovery workerDiscovery;
@@ -134,11 +135,12 @@ public final class Node {
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
+    requestHandler =
+        new RequestHandler(partitions, dispatcher, new AdmissionControl(context), () -> mapVersion);
     clientService =
         new ClientService(
             context,
-            new RequestHandler(
-                partitions, dispatcher, new AdmissionControl(context), () -> mapVersion),
+            requestHandler,
             dispatcher,
             environment.networks().authorizer(),
             member::getMap,
@@ -172,6 +174,7 @@ public final class Node {
             forwardingTurns,
             member.getClock(),
             partitions::getCommandCount,
+            requestHandler::getClientCommandCount,
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
     new IndexGauges(partitions).start();

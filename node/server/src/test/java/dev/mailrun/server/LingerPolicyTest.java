@@ -17,9 +17,10 @@ class LingerPolicyTest {
   private static final long EPOCH_MICROS = 1_798_761_600_000_000L;
   private static final long REQUEST_INTERVAL_NANOS = 100_000;
 
+  private int commandsPerRequest = 2;
+
   /** Returns the cluster times, in microseconds, of the turns in the second second of a load. */
-  private static List<Long> listTurnTimes(
-      long commandsPerSecond, long startMicros, boolean ofForwarding) {
+  private List<Long> listTurnTimes(long commandsPerSecond, long startMicros, boolean ofForwarding) {
     var loop = new ManualEventLoop();
     var turns = new TurnScheduler(loop);
     var forwardingTurns = new TurnScheduler(loop);
@@ -36,6 +37,7 @@ class LingerPolicyTest {
             forwardingTurns,
             clock,
             () -> loop.getNanoTime() * commandsPerSecond / 1_000_000_000,
+            () -> loop.getNanoTime() * commandsPerSecond / commandsPerRequest / 1_000_000_000,
             Duration.ofMillis(8));
     List<Long> times = new ArrayList<>();
     turns.addStage(TurnScheduler.Phase.SEND, policy::update);
@@ -53,6 +55,14 @@ class LingerPolicyTest {
   @ParameterizedTest
   @CsvSource({"900, 10000", "1100, 500", "3000, 250", "20000, 125", "50000, 250"})
   void theLingerFollowsTheCommandRate(long commandsPerSecond, int expectedTurnCount) {
+    assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false)).hasSize(expectedTurnCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, 10000", "6000, 500", "15000, 250", "25000, 125", "50000, 250"})
+  void chainsOfCommandsCountOnce(long commandsPerSecond, int expectedTurnCount) {
+    commandsPerRequest = 10;
+
     assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false)).hasSize(expectedTurnCount);
   }
 

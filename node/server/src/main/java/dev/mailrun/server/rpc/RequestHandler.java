@@ -57,6 +57,7 @@ public final class RequestHandler {
   private final AdmissionControl admission;
   private final OutcomeLimiter outcomeLimiter;
   private final LongSupplier mapVersion;
+  private long clientCommandCount;
 
   public RequestHandler(
       Partitions partitions,
@@ -121,6 +122,11 @@ public final class RequestHandler {
     Partition partition = refusal == null ? partitions.findPartition(computeSlot(request)) : null;
     return partition != null
         && partition.getReplica().getLeaderNodeId() == request.getUnreachableNodeId();
+  }
+
+  /** Returns the number of admitted commands that came from neither a task nor an outbox. */
+  public long getClientCommandCount() {
+    return clientCommandCount;
   }
 
   /** This and the other handlers return a refusal, or null if they will answer later. */
@@ -191,6 +197,7 @@ public final class RequestHandler {
       admission.releaseCommand(sizeBytes);
       return NodeResults.DELIVERIES_BLOCKED;
     }
+    clientCommandCount += isDelivery ? 0 : 1;
     String stoppedRunId = handler.stopsTask() ? command.getRunId() : null;
     leadership.submit(
         command,
