@@ -16,6 +16,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Timeout holds and cluster settings](timeout-holds.md)
 - [Order of pipelined sends](ordered-sends.md)
 - [Sends between runs are bound to an instance](deliveries-by-instance.md)
+- [Keys](keys.md)
 - [Labels and search](labels.md)
 - [Batches of children](child-batches.md)
 - [Replies, event deadlines and stopping children](replies.md)
