@@ -102,6 +102,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [CPU per send on three nodes of two cores](cpu-per-send.md)
 - [The engine's cost per send](engine-cpu.md)
 - [The event loop's CPU for a send](event-loop-cpu.md)
+- [One process uses its machine](several-loops.md)
 - [The cost of a long run's event in steady state](long-run-cost.md)
 - [The latency tail on two cores](tail-latency.md)
 - [40,000 HTTP sends a second](http-load.md)
