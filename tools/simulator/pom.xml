@@ -70,8 +70,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options} @{coverage.agent}</argLine>
-          <!-- Earlier tests initialize classes, which changes the coverage of the seeds. -->
-          <runOrder>alphabetical</runOrder>
+          <forkCount>0.125C</forkCount>
+          <!-- Earlier tests would initialize classes, which changes the coverage of the seeds. -->
+          <reuseForks>false</reuseForks>
         </configuration>
       </plugin>
     </plugins>

@@ -1,8 +1,7 @@
 package dev.mailrun.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** While the assumptions of P7 hold, a timeout wins at the deadline that was shown. */
@@ -14,13 +13,10 @@ class PostponementTest {
 
   @Test
   void suspensionOfOneNodeBesideRestartedPeersPostponesNoTimeout() {
-    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-        .forEach(
-            seed -> {
-              Simulation simulation = Simulation.start(Scenario.SUSPENDED_SURVIVOR, seed, null);
-              Scenario.SUSPENDED_SURVIVOR.run(simulation);
+    SeedRunner.Summary summary =
+        new SeedRunner(_ -> Scenario.SUSPENDED_SURVIVOR, 3, _ -> {}).run(FIRST_SEED, SEED_COUNT, 4);
 
-              assertThatCode(simulation::auditRuns).as("seed %d", seed).doesNotThrowAnyException();
-            });
+    assertThat(summary.failures()).map(SeedRunner.Failure::describe).isEmpty();
+    assertThat(summary.passedCount()).isEqualTo(SEED_COUNT);
   }
 }

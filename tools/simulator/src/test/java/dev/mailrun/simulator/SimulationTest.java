@@ -117,7 +117,7 @@ class SimulationTest {
   }
 
   private static Map<String, Long> runSeeds(LongFunction<Scenario> getScenario, int seedCount) {
-    SeedRunner.Summary summary = new SeedRunner(getScenario, 3, _ -> {}).run(1, seedCount, 2);
+    SeedRunner.Summary summary = new SeedRunner(getScenario, 3, _ -> {}).run(1, seedCount, 6);
 
     assertThat(summary.failures()).map(SeedRunner.Failure::describe).isEmpty();
     assertThat(summary.passedCount()).isEqualTo(seedCount);
