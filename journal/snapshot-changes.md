@@ -34,8 +34,7 @@ its data grows at two thirds of the throttled rate, so the copy would have taken
 
 ## For copies of files
 
-Immutable files need no changes, and can be sent before or between the ranges; the mutable rows of a range then come from the view that lists its files. The
-receiver's position is a slot and an index, which is what resuming needs. Resuming is not built. Smaller ranges read the record log less sequentially; that was not measured on a cold disk.
+The archive's files are [sent before the ranges](archive-copies.md). Smaller ranges read the record log less sequentially; that was not measured on a cold disk.
 
 ## Results
 

@@ -1,6 +1,6 @@
 package dev.mailrun.replication;
 
-import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateFile;
 import dev.mailrun.transport.EventLoop;
@@ -21,7 +21,7 @@ public record HostEnvironment(
     PeerMessenger messenger,
     DataDirectory directory,
     StateFile stateFile,
-    StateStore store,
+    ArchiveStore store,
     HostExecutors executors,
     RandomGenerator random,
     Consumer<Throwable> onFatalError) {}

@@ -9,10 +9,12 @@ import java.util.concurrent.Executor;
  * @param walBackground preallocates and deletes log files
  * @param storeWriter runs tasks one at a time, in order
  * @param readers reads the store and the log, in any order
+ * @param copier reads snapshots and writes their files, in any order
  */
 public record HostExecutors(
     Executor walWriter,
     Executor walBackground,
     Executor storeWriter,
     Executor storeFlusher,
-    Executor readers) {}
+    Executor readers,
+    Executor copier) {}

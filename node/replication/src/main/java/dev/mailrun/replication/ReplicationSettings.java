@@ -23,7 +23,7 @@ public record ReplicationSettings(
           RaftSettings.DEFAULT,
           new Log(WalSettings.DEFAULT, 64 << 20, 256 << 20, 1 << 30, 1152 << 20, 4 << 20),
           new Apply(8 << 20, 1 << 20, Duration.ofMillis(400), 4 << 20),
-          new Snapshots(1 << 20, 48 << 20, 512 << 20),
+          new Snapshots(1 << 20, 100 << 20, 512 << 20, Duration.ofMinutes(15)),
           DiskVerification.DEFAULT);
 
   /** Sizes so small that a few kilobytes of commands cause truncation and snapshots, for tests. */
@@ -33,7 +33,7 @@ public record ReplicationSettings(
           new RaftSettings(8, 13, 4 << 10, 32 << 10),
           new Log(new WalSettings(16 << 10, 2), 16 << 10, 32 << 10, 256 << 10, 1 << 20, 2 << 10),
           new Apply(64 << 10, 8 << 10, Duration.ofMillis(250), 16 << 10),
-          new Snapshots(4 << 10, 1 << 20, 0),
+          new Snapshots(4 << 10, 1 << 20, 0, Duration.ofSeconds(15)),
           DiskVerification.DEFAULT);
 
   public ReplicationSettings withDiskVerification(DiskVerification newVerification) {
@@ -88,8 +88,12 @@ public record ReplicationSettings(
   /**
    * Snapshot transfers.
    *
-   * @param bytesPerSecond the limit for all transfers that a node sends
+   * @param bytesPerSecond the limit for all transfers that a node sends, and for all that it
+   *     receives
    * @param minFreeBytes the disk space that must remain after an installation
+   * @param resumeTimeout how long a node that installs nothing keeps the archive files of
+   *     interrupted transfers
    */
-  public record Snapshots(int chunkBytes, long bytesPerSecond, long minFreeBytes) {}
+  public record Snapshots(
+      int chunkBytes, long bytesPerSecond, long minFreeBytes, Duration resumeTimeout) {}
 }

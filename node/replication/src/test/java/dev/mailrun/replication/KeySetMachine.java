@@ -3,6 +3,8 @@ package dev.mailrun.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.store.ArchiveExpiry;
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import java.nio.ByteBuffer;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
@@ -146,9 +149,29 @@ final class KeySetMachine implements StateMachine.Reloadable {
   public ByteString drainWrites(WriteBatch batch) {
     assertThat(drainedKeys).as("the checkpoint in flight").isNull();
     dirtyKeys.forEach(command -> batch.put(getTable(command), getKey(command), VALUE));
+    if (cluster.archivesCommands) {
+      dirtyKeys.forEach(command -> archiveCommand(command, batch));
+    }
     drainedKeys = List.copyOf(dirtyKeys);
     dirtyKeys.clear();
     return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(digest).flip());
+  }
+
+  /** Commands of one slot replace and delete each other's rows, and expire the earliest ones. */
+  private void archiveCommand(ByteString command, WriteBatch batch) {
+    long time = command.asReadOnlyByteBuffer().getLong(Short.BYTES) + 1;
+    var random = new SplittableRandom(time);
+    ByteBuffer key = ByteBuffer.allocate(2 * Short.BYTES);
+    key.putShort((short) getSlot(command)).putShort((short) random.nextInt(500));
+    byte[] body = new byte[50];
+    random.nextBytes(body);
+    byte[] value =
+        time % 5 == 0 ? ArchiveRows.encodeTombstone(time) : ArchiveRows.encodeValue(time, body);
+    batch.put(Table.ARCHIVED_RUNS, key.array(), value);
+    batch.put(Table.ARCHIVED_HISTORIES, key.array(), value);
+    if (time % 100 == 0) {
+      new ArchiveExpiry(replica.getSlots(), time - 8_000, time - 3_000).addTo(batch);
+    }
   }
 
   @Override

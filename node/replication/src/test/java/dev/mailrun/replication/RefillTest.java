@@ -104,7 +104,7 @@ class RefillTest {
     long sizeBytes = cluster.listLeaders().stream().mapToLong(ReplicaStatus::sizeBytes).sum();
     emptyNode();
     cluster.runFor(50);
-    limitFreeBytes(MIN_FREE_BYTES + sizeBytes * 3 / 4);
+    emptied.limitFreeBytes(MIN_FREE_BYTES + sizeBytes * 3 / 4);
 
     cluster.waitUntil(() -> !emptied.host.listReplicas().isEmpty());
 
@@ -119,11 +119,11 @@ class RefillTest {
     cluster.write(2_000);
     emptyNode();
     cluster.waitUntil(() -> emptied.countKeys() > 0);
-    limitFreeBytes(MIN_FREE_BYTES / 2);
+    emptied.limitFreeBytes(MIN_FREE_BYTES / 2);
     cluster.runFor(20_000);
     assertThat(emptied.countKeys()).isZero();
 
-    limitFreeBytes(2 * MIN_FREE_BYTES);
+    emptied.limitFreeBytes(2 * MIN_FREE_BYTES);
     cluster.waitForConvergence();
   }
 
@@ -160,28 +160,13 @@ class RefillTest {
   }
 
   private void restartWithSnapshotRate(long bytesPerSecond) {
-    ReplicationSettings tiny = cluster.settings;
-    cluster.settings =
-        new ReplicationSettings(
-            tiny.tickInterval(),
-            tiny.raft(),
-            tiny.log(),
-            tiny.apply(),
-            new ReplicationSettings.Snapshots(4 << 10, bytesPerSecond, MIN_FREE_BYTES),
-            ReplicationSettings.DiskVerification.DEFAULT);
-    cluster.nodes.forEach(TestNode::kill);
-    cluster.nodes.forEach(TestNode::start);
+    cluster.restartWithSnapshotLimits(bytesPerSecond, MIN_FREE_BYTES);
   }
 
   private void emptyNode() {
     emptied.kill();
     emptied.emptyDisk();
     emptied.start();
-  }
-
-  private void limitFreeBytes(long freeBytes) {
-    emptied.disk.setCapacityBytes(Long.MAX_VALUE);
-    emptied.disk.setCapacityBytes(Long.MAX_VALUE - emptied.disk.getFreeBytes() + freeBytes);
   }
 
   private boolean isRefilled() {

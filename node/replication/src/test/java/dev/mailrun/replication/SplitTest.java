@@ -60,7 +60,9 @@ class SplitTest {
   @Test
   void olderDormantReplicaStoresNoCheckpointWhileItAwaitsASnapshot() {
     ReplicationSettings tiny = cluster.settings;
-    var noSpace = new ReplicationSettings.Snapshots(4 << 10, 1 << 20, Long.MAX_VALUE);
+    var noSpace =
+        new ReplicationSettings.Snapshots(
+            4 << 10, 1 << 20, Long.MAX_VALUE, ReplicationSettings.TINY.snapshots().resumeTimeout());
     cluster.settings =
         new ReplicationSettings(
             tiny.tickInterval(),

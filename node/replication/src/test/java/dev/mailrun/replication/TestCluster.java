@@ -39,6 +39,9 @@ public final class TestCluster {
   /** Whether batches lack their fitness reports. */
   boolean dropsFitnessReports;
 
+  /** Whether commands also change the archive. */
+  boolean archivesCommands;
+
   int messageCount;
 
   /** The share of messages that are lost, and the share that are repeated after a long delay. */
@@ -71,6 +74,20 @@ public final class TestCluster {
     cluster.write(1);
     cluster.waitForConvergence();
     return cluster;
+  }
+
+  void restartWithSnapshotLimits(long bytesPerSecond, long minFreeBytes) {
+    settings =
+        new ReplicationSettings(
+            settings.tickInterval(),
+            settings.raft(),
+            settings.log(),
+            settings.apply(),
+            new ReplicationSettings.Snapshots(
+                4 << 10, bytesPerSecond, minFreeBytes, settings.snapshots().resumeTimeout()),
+            ReplicationSettings.DiskVerification.DEFAULT);
+    nodes.forEach(TestNode::kill);
+    nodes.forEach(TestNode::start);
   }
 
   public TestNode getNode(int id) {

@@ -8,6 +8,8 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.replication.checkpoint.RowCodec;
 import dev.mailrun.replication.host.ReplicaHost;
 import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.archive.ArchiveSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.MemoryDisk;
@@ -24,6 +26,8 @@ public final class TestNode {
   /** A copy of everything that a node has made durable. */
   public record Backup(MemoryDisk disk, MemoryStateStore store) {}
 
+  private static final ArchiveSettings ARCHIVE_SETTINGS = new ArchiveSettings(4 << 10, 1 << 10, 4);
+
   public final int id;
   final Map<Integer, KeySetMachine> machines = new TreeMap<>();
   public MemoryDisk disk = new MemoryDisk();
@@ -39,6 +43,7 @@ public final class TestNode {
   public String dataDirectoryName = "data";
 
   TestProcess process;
+  ArchiveStore archive;
   public ReplicaHost host;
   public Throwable fatalError;
   public boolean diskFaultInjected;
@@ -69,7 +74,11 @@ public final class TestNode {
             background,
             process.createExecutor(() -> 4_000),
             process.createExecutor(() -> flushDelayMicros),
+            process.createExecutor(() -> 2_000),
             process.createExecutor(() -> 2_000));
+    // The IDs of files must differ between processes, and leave the cluster's draws unchanged.
+    var fileIds = new SplittableRandom(cluster.loop.getNanoTime() * 31 + id);
+    archive = new ArchiveStore(store, disk, ARCHIVE_SETTINGS, fileIds);
     HostEnvironment environment =
         new HostEnvironment(
             process,
@@ -78,7 +87,7 @@ public final class TestNode {
             DataDirectory.open(disk, witnessDisk),
             new StateDirectory(stateDisk, isStateOnOtherDevice, dataDirectoryName)
                 .openFile("test", id),
-            store,
+            archive,
             executors,
             cluster.random.split(),
             this::onFatalError);
@@ -143,6 +152,11 @@ public final class TestNode {
 
   public void emptyDisk() {
     restore(new Backup(new MemoryDisk(), new MemoryStateStore()));
+  }
+
+  void limitFreeBytes(long freeBytes) {
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    disk.setCapacityBytes(Long.MAX_VALUE - disk.getFreeBytes() + freeBytes);
   }
 
   public Backup copyFiles() {

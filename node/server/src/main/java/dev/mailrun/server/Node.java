@@ -341,7 +341,8 @@ public final class Node {
                 storage.fileWriter(),
                 storage.storeWriter(),
                 storage.storeFlusher(),
-                storage.scanner()),
+                storage.scanner(),
+                storage.copier()),
             environment.random(),
             environment.onFatalError());
     ReplicaHost host =

@@ -52,6 +52,11 @@ public final class NodeProcess implements AutoCloseable {
   /** A search for a label that is not in the page cache waits for a disk read in each slot. */
   private static final int SEARCH_THREAD_COUNT = 8;
 
+  private static final String COPY_THREAD = "mailrun-copy";
+
+  /** One can decode blocks while the other waits for the disk. */
+  private static final int COPY_THREAD_COUNT = 2;
+
   /** RocksDB flushes on {@code rocksdb:high}. Its compactions already have the lowest priority. */
   private static final Map<String, Integer> BACKGROUND_NICE_VALUES =
       Map.of(
@@ -66,7 +71,9 @@ public final class NodeProcess implements AutoCloseable {
           SEARCH_THREAD,
           12,
           BACKUP_THREAD,
-          12);
+          12,
+          COPY_THREAD,
+          8);
 
   /** The optimizing compiler needs 20 s of CPU after a start, and more after each new code path. */
   private static final Map<String, Integer> COMPILER_NICE_VALUES = Map.of("C2 CompilerThre", 12);
@@ -156,7 +163,8 @@ public final class NodeProcess implements AutoCloseable {
         startBackgroundExecutor(FILES_THREAD, 1),
         createExecutor("mailrun-prefetch", PartitionContext.PREFETCH_THREADS),
         createExecutor("mailrun-scan"),
-        startBackgroundExecutor(SEARCH_THREAD, SEARCH_THREAD_COUNT));
+        startBackgroundExecutor(SEARCH_THREAD, SEARCH_THREAD_COUNT),
+        startBackgroundExecutor(COPY_THREAD, COPY_THREAD_COUNT));
   }
 
   private void startNode(

@@ -214,6 +214,7 @@ public final class WarmUp {
             executor,
             executor,
             executor,
+            executor,
             executor),
         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
         completedRunCount::completeExceptionally);

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Runs close, are archived and expire while nodes crash, lose or fill their disks, and join, which
@@ -74,6 +75,19 @@ final class ArchiveScenario {
 
   static ClusterShape drawShape(RandomGenerator random) {
     return ClusterShape.draw(random, POLICY);
+  }
+
+  /** Small buffers cause the flushes that seal files, and give each file several chunks. */
+  static ClusterShape drawRefillShape(RandomGenerator random) {
+    return Stream.generate(() -> drawShape(random))
+        .filter(ClusterShape::smallBuffers)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  static void runWithRefills(Simulation simulation) {
+    new InterruptedRefills(simulation).planRefills(LOAD_PERIOD);
+    run(simulation);
   }
 
   static void run(Simulation simulation) {

@@ -22,6 +22,7 @@ enum Scenario {
   REFILL(RefillScenario::run, RefillScenario::drawShape),
   RETENTION(RetentionScenario::run, RetentionScenario::drawShape),
   ARCHIVE(ArchiveScenario::run, ArchiveScenario::drawShape),
+  ARCHIVE_REFILL(ArchiveScenario::runWithRefills, ArchiveScenario::drawRefillShape),
   DEAD_LETTERS(AccountingScenarios::runDeadLetters),
   CHILD_REUSE(AccountingScenarios::runChildReuse, RetentionScenario::drawShape),
   COPIED_NODES(CopyScenarios::startUnforkedCopies),
@@ -119,7 +120,7 @@ enum Scenario {
                   .flatMap(List::stream),
               Stream.of(values())
                   .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
-                  .filter(scenario -> scenario != ENDED_LAG)
+                  .filter(scenario -> scenario != ENDED_LAG && scenario != ARCHIVE_REFILL)
                   .filter(
                       scenario ->
                           !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))

@@ -51,6 +51,7 @@ final class Simulation {
   final SimulatedCluster cluster;
   final Clients clients;
   final FaultSchedule faults;
+  final Map<String, Long> scenarioCounters = new TreeMap<>();
 
   private final List<Runnable> finalChecks = new ArrayList<>();
   private boolean audited;
@@ -190,6 +191,7 @@ final class Simulation {
     counters.put("map_changes", cluster.getMapVersion() - 1);
     counters.put("scheduler.events", scheduler.getEventCount());
     counters.put("scheduler.millis", scheduler.getElapsedMillis());
+    counters.putAll(scenarioCounters);
     counters.putAll(faults.collectCounters());
     counters.putAll(clients.getRefusalCounts());
     return counters;

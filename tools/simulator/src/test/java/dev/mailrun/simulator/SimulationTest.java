@@ -22,6 +22,7 @@ class SimulationTest {
     Map<String, Long> counters = runSeeds(Scenario::getDefault, 450);
 
     checkReconfigurationStages();
+    assertThat(runSeeds(_ -> Scenario.ARCHIVE_REFILL, 24)).containsKey("refills.interrupted");
     // Only one of these in six has a run that kills its workers.
     runSeeds(_ -> Scenario.STEPS, 24);
     // Only one of these in five reads the payload of a sealed event, and one in 30 a second

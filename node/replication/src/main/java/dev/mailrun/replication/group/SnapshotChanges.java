@@ -8,6 +8,7 @@ import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.storage.StoreKeys;
+import dev.mailrun.storage.archive.ArchiveStore;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * ascending ranges, each from a new view of the store. A checkpoint's changes to a slot are queued
  * if the slot has been copied, held while it is being copied, and otherwise dropped, since a later
  * view contains them. Each slot thus gets its rows, and then exactly the later checkpoints.
+ *
+ * <p>The archive of all slots is copied from the first view, so its changes are always queued.
  *
  * <p>The store writer must open the views, so that they are ordered with the checkpoints.
  */
@@ -123,7 +126,11 @@ final class SnapshotChanges {
     Map<Integer, WriteBatch> batchesBySlot = new TreeMap<>();
     for (Mutation mutation : checkpoint.getMutations()) {
       int slot = StoreKeys.decodeSlot(mutation.key());
-      if (mutation.table() != Table.REPLICAS && slot < rangeEndSlot) {
+      if (ArchiveStore.isArchiveMutation(mutation)) {
+        var batch = new WriteBatch();
+        batch.add(mutation);
+        queueBatch(batch);
+      } else if (mutation.table() != Table.REPLICAS && slot < rangeEndSlot) {
         batchesBySlot.computeIfAbsent(slot, _ -> new WriteBatch()).add(mutation);
       }
     }
@@ -153,12 +160,16 @@ final class SnapshotChanges {
   private void addBatch(int slot, WriteBatch batch) {
     oversized |= batch.getSizeBytes() > MAX_CHUNK_BYTES;
     if (slot < copiedEndSlot) {
-      queuedBatches.add(batch);
-      queuedBytes += batch.getSizeBytes();
+      queueBatch(batch);
     } else {
       heldBatches.add(batch);
       heldBytes += batch.getSizeBytes();
     }
+  }
+
+  private void queueBatch(WriteBatch batch) {
+    queuedBatches.add(batch);
+    queuedBytes += batch.getSizeBytes();
   }
 
   private void clearHeldBatches() {

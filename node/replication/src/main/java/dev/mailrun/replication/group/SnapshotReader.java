@@ -1,5 +1,6 @@
 package dev.mailrun.replication.group;
 
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.RowScan;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * overlap.
  */
 final class SnapshotReader implements AutoCloseable {
+  /** An {@code ArchiveExport} has the others. */
+  private static final List<Table> TABLES =
+      RowCodec.TABLES.stream().filter(table -> !ArchiveRows.isArchiveTable(table)).toList();
 
   /** Without state if the replica lost it before the view was opened. */
   final ReplicaRecord record;
@@ -36,7 +40,7 @@ final class SnapshotReader implements AutoCloseable {
   EncodedRows readRows(SlotRange slots, int chunkBytes) {
     if (scan == null) {
       view.restrictTo(List.of(slots));
-      scan = view.scanRows(RowCodec.TABLES, slots);
+      scan = view.scanRows(TABLES, slots);
     }
     WriteBatch rows = new WriteBatch();
     while (!exhausted && rows.getSizeBytes() < chunkBytes) {

@@ -5,16 +5,18 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.checkpoint.ArchiveCodec;
 import dev.mailrun.replication.checkpoint.RowCodec;
 import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.SnapshotChunk;
 import dev.mailrun.replication.proto.SnapshotReply;
+import dev.mailrun.storage.archive.ArchiveExport;
+import dev.mailrun.storage.archive.ArchiveShare;
+import dev.mailrun.storage.archive.ArchiveStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Streams snapshots from views of the store. Each transfer has one chunk in flight, so the
  * receiver's disk paces it, and all transfers share one rate limit.
+ *
+ * <p>A transfer begins with the archive, and omits the files that an earlier one has delivered.
  *
  * <p>A transfer includes the {@link SnapshotChanges} that occur meanwhile, so the follower needs
  * the log only from its end. The log must outlast the whole transfer for a receiver of 0.3.0, and
@@ -52,13 +56,15 @@ public final class SnapshotSender {
   /** A follower of a group. */
   public record Target(Group group, int nodeId) {}
 
+  private record FirstView(SnapshotReader reader, @Nullable ArchiveExport archive) {}
+
   private final HostContext context;
   private final List<Transfer> transfers = new ArrayList<>();
-  private long nextSendNanos;
+  private final SnapshotRate rate;
 
   public SnapshotSender(HostContext context) {
     this.context = context;
-    this.nextSendNanos = context.getNanoTime();
+    this.rate = new SnapshotRate(context);
   }
 
   /** Starts a transfer if there is capacity. The follower's next replies repeat the request. */
@@ -96,13 +102,19 @@ public final class SnapshotSender {
   private final class Transfer implements CheckpointSender.Listener {
     final Target target;
     final long id = context.environment.random().nextLong();
-    final long startPosition = context.wal.getEndPosition();
+    private long startPosition = context.wal.getEndPosition();
 
     /**
      * Null between ranges, and while a task is using the reader, which then closes it if the
      * transfer has ended.
      */
     private @Nullable SnapshotReader idleReader;
+
+    /** Null once all of it is sent. */
+    private @Nullable ArchiveExport archive;
+
+    /** Whether a task is using {@link #archive}, which it then closes if the transfer has ended. */
+    private boolean isReadingArchive;
 
     /** Null if all rows are from the state of the offer. */
     private @Nullable SnapshotChanges changes;
@@ -111,7 +123,7 @@ public final class SnapshotSender {
     private SlotRange range = SlotRange.ALL;
     private @Nullable SnapshotChunk unacknowledged;
     private long sentNanos;
-    private long pauseNanos;
+    private long pauseEndNanos = context.getNanoTime();
     private int silentTicks;
     private boolean ended;
 
@@ -120,39 +132,55 @@ public final class SnapshotSender {
     }
 
     void open() {
-      openReader(
-          reader -> {
-            offeredState = reader.record.getState();
-            Group group = target.group();
-            if (!group.refills.changesOverflowed) {
-              changes = new SnapshotChanges(context.settings, offeredState, group.sizeBytes);
-              range = changes.beginRange();
-              group.checkpointSender.listeners.add(this);
+      context.tasks.call(
+          context.environment.executors().storeWriter(),
+          () -> {
+            SnapshotReader reader = openReader();
+            AppliedState state = reader.record.getState();
+            ArchiveStore store = context.environment.store();
+            return new FirstView(
+                reader,
+                state.hasSlots() ? store.openExport(Records.decodeSlots(state.getSlots())) : null);
+          },
+          view -> {
+            archive = view.archive();
+            if (tryUseReader(view.reader())) {
+              sendOffer(view.reader().record.getState(), requireNonNull(archive).getShares());
             }
-            group.refills.changesOverflowed = false;
-            scheduleChunk(
-                SnapshotChunk.newBuilder()
-                    .setState(offeredState)
-                    .setEstimatedBytes(group.sizeBytes));
           });
     }
 
-    private void openReader(Consumer<SnapshotReader> onOpened) {
-      context.tasks.call(
-          context.environment.executors().storeWriter(),
-          () -> new SnapshotReader(context.environment.store(), target.group().id),
-          reader -> {
-            idleReader = reader;
-            AppliedState state = reader.record.getState();
-            if (ended) {
-              closeReader();
-            } else if (!reader.record.hasState()
-                || (changes != null && !changes.isCurrent(state.getIndex(), state))) {
-              end();
-            } else {
-              onOpened.accept(reader);
-            }
-          });
+    private void sendOffer(AppliedState state, List<ArchiveShare> shares) {
+      offeredState = state;
+      Group group = target.group();
+      if (!group.refills.changesOverflowed) {
+        long archiveBytes = shares.stream().mapToLong(ArchiveShare::sizeBytes).sum();
+        changes = new SnapshotChanges(context.settings, state, group.sizeBytes - archiveBytes);
+        group.checkpointSender.listeners.add(this);
+      }
+      group.refills.changesOverflowed = false;
+      scheduleChunk(
+          SnapshotChunk.newBuilder()
+              .setState(state)
+              .setEstimatedBytes(group.sizeBytes)
+              .addAllShares(shares.stream().map(ArchiveCodec::encodeShare).toList()));
+    }
+
+    private SnapshotReader openReader() {
+      return new SnapshotReader(context.environment.store(), target.group().id);
+    }
+
+    /** Takes a new reader, and ends the transfer if that does not continue it. */
+    private boolean tryUseReader(SnapshotReader reader) {
+      idleReader = reader;
+      AppliedState state = reader.record.getState();
+      if (ended) {
+        closeViews();
+      } else if (!reader.record.hasState()
+          || (changes != null && !changes.isCurrent(state.getIndex(), state))) {
+        end();
+      }
+      return !ended;
     }
 
     /** A split, or a term as a follower, changes the store without a checkpoint of this replica. */
@@ -173,7 +201,8 @@ public final class SnapshotSender {
             target.group().id,
             target.nodeId(),
             getBufferedBytes());
-        target.group().refills.changesOverflowed = true;
+        // Only a stalled receiver causes this while the archive is sent, and a log is no remedy.
+        target.group().refills.changesOverflowed = archive == null;
         end();
       }
     }
@@ -199,21 +228,50 @@ public final class SnapshotSender {
       } else if (unacknowledged != null
           && !unacknowledged.getLast()
           && reply.getNextSequence() == unacknowledged.getSequence() + 1) {
+        boolean answersOffer = unacknowledged.hasState();
         unacknowledged = null;
-        pauseNanos =
-            PAUSE_ROUND_TRIPS
-                * Math.min(
-                    context.getNanoTime() - sentNanos, context.settings.tickInterval().toNanos());
-        if (changes == null || !reply.getAcceptsChanges()) {
-          stopListening();
-          changes = null;
-          range = Records.decodeSlots(offeredState.getSlots());
+        long nowNanos = context.getNanoTime();
+        long roundTripNanos =
+            Math.min(nowNanos - sentNanos, context.settings.tickInterval().toNanos());
+        pauseEndNanos =
+            nowNanos + Math.max(PAUSE_ROUND_TRIPS * roundTripNanos, reply.getDelayNanos());
+        if (answersOffer) {
+          onOfferAccepted(reply);
         }
-        prepareChunk(SnapshotChunk.newBuilder().setSequence(reply.getNextSequence()));
+        if (!ended) {
+          prepareChunk(SnapshotChunk.newBuilder().setSequence(reply.getNextSequence()));
+        }
+      }
+    }
+
+    private void onOfferAccepted(SnapshotReply reply) {
+      ArchiveExport offered = requireNonNull(archive);
+      if (!reply.getAcceptsChanges() && offered.hasFrames()) {
+        // A cluster archives nothing while it has a node of 0.3.0, which would ignore the files.
+        LOG.error(
+            "Node {} cannot store the archive of group {}", target.nodeId(), target.group().id);
+        end();
+        return;
+      }
+      offered.skipShares(reply.getCopiedShareIndexesList());
+      if (changes == null || !reply.getAcceptsChanges()) {
+        stopListening();
+        changes = null;
+        range = Records.decodeSlots(offeredState.getSlots());
+      } else {
+        closeReader();
       }
     }
 
     private void prepareChunk(SnapshotChunk.Builder chunk) {
+      if (archive != null && (archive.hasMutations() || archive.hasFrames())) {
+        readArchiveChunk(archive, chunk);
+        return;
+      }
+      if (archive != null && changes != null) {
+        startPosition = context.wal.getEndPosition();
+      }
+      closeArchive();
       SnapshotChanges current = changes;
       SlotRange abandonedSlots = current == null ? null : current.takeAbandonedSlots();
       if (abandonedSlots != null) {
@@ -225,13 +283,52 @@ public final class SnapshotSender {
         closeReader();
       }
       if (current != null && idleReader == null && !current.areAllSlotsCopied()) {
-        openReader(
-            _ -> {
-              range = current.beginRange();
-              readChunk(chunk);
+        context.tasks.call(
+            context.environment.executors().storeWriter(),
+            this::openReader,
+            reader -> {
+              if (tryUseReader(reader)) {
+                range = current.beginRange();
+                readChunk(chunk);
+              }
             });
       } else {
         readChunk(chunk);
+      }
+    }
+
+    /** The changes follow the export's own mutations, which are earlier. */
+    private void readArchiveChunk(ArchiveExport export, SnapshotChunk.Builder chunk) {
+      WriteBatch changedRows = export.hasMutations() ? new WriteBatch() : takeChanges();
+      int chunkBytes = context.settings.snapshots().chunkBytes();
+      isReadingArchive = true;
+      context.tasks.run(
+          getExecutor(),
+          () -> {
+            addChanges(chunk, changedRows);
+            if (export.hasMutations()) {
+              chunk.setRows(RowCodec.encode(export.takeMutations(chunkBytes)));
+            } else {
+              chunk.setFrames(ArchiveCodec.encodeFrames(export.readFrames(chunkBytes)));
+            }
+          },
+          () -> {
+            isReadingArchive = false;
+            if (ended) {
+              closeViews();
+            } else {
+              scheduleChunk(chunk);
+            }
+          });
+    }
+
+    private WriteBatch takeChanges() {
+      return changes == null ? new WriteBatch() : changes.takeChanges();
+    }
+
+    private static void addChanges(SnapshotChunk.Builder chunk, WriteBatch changedRows) {
+      if (changedRows.getSizeBytes() > 0) {
+        chunk.setChanges(RowCodec.encode(changedRows));
       }
     }
 
@@ -239,13 +336,11 @@ public final class SnapshotSender {
       SnapshotReader reader = idleReader;
       idleReader = null;
       SlotRange slots = range;
-      WriteBatch changedRows = changes == null ? new WriteBatch() : changes.takeChanges();
+      WriteBatch changedRows = takeChanges();
       context.tasks.run(
           getExecutor(),
           () -> {
-            if (changedRows.getSizeBytes() > 0) {
-              chunk.setChanges(RowCodec.encode(changedRows));
-            }
+            addChanges(chunk, changedRows);
             if (reader != null) {
               chunk.setRows(reader.readRows(slots, context.settings.snapshots().chunkBytes()));
             }
@@ -290,7 +385,7 @@ public final class SnapshotSender {
           .environment
           .loop()
           .schedule(
-              isUrgent() ? 0 : reserveDelayNanos(chunk.getRows().getData().size()),
+              isUrgent() ? 0 : reserveDelayNanos(chunk),
               () -> {
                 unacknowledged = chunk.setTransferId(id).build();
                 sentNanos = context.getNanoTime();
@@ -301,21 +396,20 @@ public final class SnapshotSender {
 
     /**
      * The throttle must not let the changes exceed their memory, the entries exceed the log of a
-     * transfer that needs it, or the data grow nearly as fast as it is copied.
+     * transfer that needs it, or the data grow nearly as fast as it is copied. The archive's export
+     * does not grow.
      */
     private boolean isUrgent() {
+      long logBytes =
+          archive != null && changes != null ? 0 : context.wal.getEndPosition() - startPosition;
       return getBufferedBytes() > URGENT_CHECKPOINTS * context.settings.apply().checkpointBytes()
-          || context.wal.getEndPosition() - startPosition
-              > context.maxRefillBytes / URGENCY_DIVISOR;
+          || logBytes > context.maxRefillBytes / URGENCY_DIVISOR;
     }
 
-    private long reserveDelayNanos(int chunkBytes) {
-      long nowNanos = context.getNanoTime();
-      long delayNanos = Math.max(0, nextSendNanos - nowNanos);
-      long chunkNanos =
-          TimeUnit.SECONDS.toNanos(chunkBytes) / context.settings.snapshots().bytesPerSecond();
-      nextSendNanos = nowNanos + delayNanos + chunkNanos;
-      return Math.max(delayNanos, pauseNanos);
+    private long reserveDelayNanos(SnapshotChunk.Builder chunk) {
+      long delayNanos = rate.getDelayNanos();
+      rate.reserveChunk(chunk);
+      return Math.max(delayNanos, pauseEndNanos - context.getNanoTime());
     }
 
     private void sendChunk() {
@@ -341,10 +435,22 @@ public final class SnapshotSender {
       ended = true;
       transfers.remove(this);
       stopListening();
-      closeReader();
+      closeViews();
       RaftNode leader = target.group().getLeader();
       if (leader != null) {
         leader.onSnapshotTransferEnded(target.nodeId());
+      }
+    }
+
+    private void closeViews() {
+      closeReader();
+      closeArchive();
+    }
+
+    private void closeArchive() {
+      if (archive != null && !isReadingArchive) {
+        archive.close();
+        archive = null;
       }
     }
 
@@ -356,7 +462,7 @@ public final class SnapshotSender {
     }
 
     private Executor getExecutor() {
-      return context.environment.executors().readers();
+      return context.environment.executors().copier();
     }
   }
 }

@@ -3,39 +3,50 @@ package dev.mailrun.replication.host;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
+import dev.mailrun.replication.checkpoint.ArchiveCodec;
 import dev.mailrun.replication.checkpoint.RowCodec;
 import dev.mailrun.replication.group.Group;
 import dev.mailrun.replication.group.GroupLifecycle;
 import dev.mailrun.replication.group.GroupTable;
 import dev.mailrun.replication.group.HostContext;
+import dev.mailrun.replication.group.SnapshotRate;
 import dev.mailrun.replication.group.SnapshotSender;
 import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.SnapshotChunk;
 import dev.mailrun.replication.proto.SnapshotReply;
-import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.archive.ArchiveCopies;
+import dev.mailrun.storage.archive.ArchiveImport;
+import dev.mailrun.storage.archive.ArchiveStore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Installs snapshots directly into the store. The member is stateless from the accepted offer until
- * the last chunk is flushed, and a crash or timeout in between deletes the partial keys.
+ * the last chunk is flushed, and a crash or timeout in between deletes the partial keys. The
+ * archive's files join the store only with the last chunk, and otherwise remain for the next
+ * transfer.
  */
 final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
   private static final int MAX_INSTALLATIONS = 4;
 
-  private static final class Installation {
+  private final class Installation {
     final Group group;
     final int senderId;
     final long term;
     final long transferId;
     final AppliedState state;
-    final long reservedBytes;
+    final ArchiveImport archive;
+    final List<Integer> copiedShareIndexes;
+    final long missingBytes;
+    long nextChunkNanos;
     long nextSequence;
     boolean writing = true;
     int silentTicks;
@@ -46,7 +57,16 @@ final class SnapshotReceiver {
       this.term = group.durable.getHardState().term();
       this.transferId = offer.getTransferId();
       this.state = offer.getState();
-      this.reservedBytes = Math.max(0, offer.getEstimatedBytes() - group.sizeBytes);
+      this.archive =
+          new ArchiveImport(
+              context.environment.store(),
+              Records.decodeSlots(state.getSlots()),
+              offer.getSharesList().stream().map(ArchiveCodec::decodeShare).toList());
+      this.copiedShareIndexes = archive.listCopiedShares();
+      long copiedBytes =
+          copiedShareIndexes.stream().mapToLong(i -> offer.getShares(i).getSizeBytes()).sum();
+      this.missingBytes = offer.getEstimatedBytes() - copiedBytes - group.sizeBytes;
+      this.nextChunkNanos = context.getNanoTime();
     }
   }
 
@@ -54,12 +74,16 @@ final class SnapshotReceiver {
   private final GroupTable groups;
   private final GroupLifecycle lifecycle;
   private final Map<Integer, Installation> installations = new TreeMap<>();
+  private final SnapshotRate rate;
   private long installedCount;
+  private long lastActiveNanos;
 
   SnapshotReceiver(HostContext context, GroupTable groups, GroupLifecycle lifecycle) {
     this.context = context;
     this.groups = groups;
     this.lifecycle = lifecycle;
+    this.rate = new SnapshotRate(context);
+    this.lastActiveNanos = context.getNanoTime();
   }
 
   long getInstalledCount() {
@@ -83,18 +107,21 @@ final class SnapshotReceiver {
       return;
     }
     Group group = groups.get(message.getGroupId());
-    if (group != null && chunk.hasState() && acceptsOffer(group, senderId, message)) {
-      begin(new Installation(group, senderId, chunk));
+    Installation offered =
+        group != null && chunk.hasState() ? new Installation(group, senderId, chunk) : null;
+    if (offered != null && acceptsOffer(offered, message.getTerm())) {
+      begin(offered);
     } else {
       sendEnded(senderId, message.getGroupId(), chunk.getTransferId());
     }
   }
 
-  private boolean acceptsOffer(Group group, int senderId, GroupMessage message) {
-    SnapshotChunk offer = message.getSnapshotChunk();
-    AppliedState state = offer.getState();
+  private boolean acceptsOffer(Installation offered, long term) {
+    Group group = offered.group;
+    int senderId = offered.senderId;
+    AppliedState state = offered.state;
     RaftNode raft = group.getRaft();
-    if (raft == null || raft.getLeaderId() != senderId || raft.getTerm() != message.getTerm()) {
+    if (raft == null || raft.getLeaderId() != senderId || raft.getTerm() != term) {
       return false;
     }
     Installation abandoned = installations.get(group.id);
@@ -108,18 +135,21 @@ final class SnapshotReceiver {
         || !Membership.decode(state.getMembership()).contains(context.nodeId)
         || groups.isOccupied(Records.decodeSlots(state.getSlots()), group.id)
         || group.hasCommittedSplit()
-        || group.log.isAheadOf(state)
-        || !hasSpaceFor(computeReservedBytes() + offer.getEstimatedBytes() - group.sizeBytes)) {
+        || group.log.isAheadOf(state)) {
+      return false;
+    }
+    if (!hasSpaceFor(computeReservedBytes() + offered.missingBytes)) {
+      deleteUnusedCopies(Stream.of(offered));
       return false;
     }
     return group.getApplier() == null
-        || (raft.offerSnapshot(senderId, message.getTerm(), state.getIndex(), state.getTerm())
+        || (raft.offerSnapshot(senderId, term, state.getIndex(), state.getTerm())
             && lifecycle.prepareForSnapshot(group, Records.decodeSlots(state.getSlots())));
   }
 
   /** An installation keeps its whole reservation: written rows reach the disk only with a flush. */
   private long computeReservedBytes() {
-    return installations.values().stream().mapToLong(i -> i.reservedBytes).sum();
+    return installations.values().stream().mapToLong(i -> Math.max(0, i.missingBytes)).sum();
   }
 
   private boolean hasSpaceFor(long additionalBytes) {
@@ -129,10 +159,11 @@ final class SnapshotReceiver {
 
   private void begin(Installation installation) {
     LOG.info(
-        "Installing a snapshot of group {} at index {} from node {}",
+        "Installing a snapshot of group {} at index {} from node {}; {} archive files have arrived before",
         installation.group.id,
         installation.state.getIndex(),
-        installation.senderId);
+        installation.senderId,
+        installation.copiedShareIndexes.size());
     installations.put(installation.group.id, installation);
     SlotRange slots = Records.decodeSlots(installation.state.getSlots());
     lifecycle.discardState(installation.group, slots, () -> onWritten(installation));
@@ -147,6 +178,7 @@ final class SnapshotReceiver {
     if (!hasSpaceFor(0)) {
       LOG.warn("The disk has no space for the snapshot of group {}", installation.group.id);
       abort(installation);
+      deleteUnusedCopies(Stream.empty());
       return;
     }
     AppliedState state = chunk.hasFinalState() ? chunk.getFinalState() : installation.state;
@@ -155,20 +187,53 @@ final class SnapshotReceiver {
       return;
     }
     installation.writing = true;
-    context.writeStore(
-        store -> storeChunk(store, chunk),
-        () -> {
-          if (chunk.getLast()) {
-            lifecycle.installState(installation.group, state, () -> onInstalled(installation));
+    // An urgent sender ignores the limit, and its debt would stall the transfer afterwards.
+    if (context.getNanoTime() - installation.nextChunkNanos >= 0) {
+      rate.reserveChunk(chunk);
+      installation.nextChunkNanos = context.getNanoTime() + rate.getDelayNanos();
+    }
+    if (chunk.hasFrames()) {
+      changeArchive(
+          installation,
+          archive -> archive.writeFrames(ArchiveCodec.decodeFrames(chunk.getFrames())),
+          () -> writeRows(chunk, () -> onWritten(installation)));
+    } else if (chunk.getLast()) {
+      Runnable installState =
+          () -> lifecycle.installState(installation.group, state, () -> onInstalled(installation));
+      writeRows(chunk, () -> changeArchive(installation, ArchiveImport::addToStore, installState));
+    } else {
+      writeRows(chunk, () -> onWritten(installation));
+    }
+  }
+
+  /** The store writer must not wait for the fsync of a file, since checkpoints wait for it. */
+  private void changeArchive(
+      Installation installation, Predicate<ArchiveImport> change, Runnable onChanged) {
+    context.tasks.call(
+        context.environment.executors().copier(),
+        () -> change.test(installation.archive),
+        hasSucceeded -> {
+          if (hasSucceeded) {
+            onChanged.run();
           } else {
-            onWritten(installation);
+            LOG.warn("Archive files from node {} are damaged or incomplete", installation.senderId);
+            abort(installation);
           }
         });
   }
 
-  private static void storeChunk(StateStore store, SnapshotChunk chunk) {
+  private void writeRows(SnapshotChunk chunk, Runnable onVisible) {
+    if (chunk.hasAbandonedSlots() || chunk.hasChanges() || chunk.hasRows()) {
+      context.writeStore(_ -> storeRows(context.environment.store(), chunk), onVisible);
+    } else {
+      onVisible.run();
+    }
+  }
+
+  private static void storeRows(ArchiveStore store, SnapshotChunk chunk) {
     if (chunk.hasAbandonedSlots()) {
-      store.deleteSlots(Records.decodeSlots(chunk.getAbandonedSlots()));
+      // The archive is not copied by ranges.
+      store.getInner().deleteSlots(Records.decodeSlots(chunk.getAbandonedSlots()));
     }
     if (chunk.hasChanges()) {
       store.write(RowCodec.decode(chunk.getChanges()));
@@ -198,6 +263,23 @@ final class SnapshotReceiver {
         abort(installation);
       }
     }
+    long nowNanos = context.getNanoTime();
+    lastActiveNanos = isInstalling() ? nowNanos : lastActiveNanos;
+    if (context.peers.diskNearlyFull
+        || nowNanos - lastActiveNanos > context.settings.snapshots().resumeTimeout().toNanos()) {
+      deleteUnusedCopies(Stream.empty());
+    }
+  }
+
+  /** Keeps the files that the running installations or {@code offered} ones can use. */
+  private void deleteUnusedCopies(Stream<Installation> offered) {
+    ArchiveCopies copies = context.environment.store().getCopies();
+    if (copies.getCount() > 0) {
+      List<ArchiveImport> imports =
+          Stream.concat(installations.values().stream(), offered).map(i -> i.archive).toList();
+      context.tasks.run(
+          context.environment.executors().copier(), copies.removeUnused(imports), () -> {});
+    }
   }
 
   private boolean isOrphan(Installation installation) {
@@ -208,6 +290,8 @@ final class SnapshotReceiver {
 
   private void abort(Installation installation) {
     lifecycle.discardState(installation.group, null, () -> {});
+    context.tasks.run(
+        context.environment.executors().copier(), installation.archive::abandon, () -> {});
     end(installation);
   }
 
@@ -223,7 +307,10 @@ final class SnapshotReceiver {
         SnapshotReply.newBuilder()
             .setTransferId(installation.transferId)
             .setNextSequence(installation.nextSequence)
-            .setAcceptsChanges(true));
+            .setAcceptsChanges(true)
+            .addAllCopiedShareIndexes(
+                installation.nextSequence == 1 ? installation.copiedShareIndexes : List.of())
+            .setDelayNanos(Math.max(0, installation.nextChunkNanos - context.getNanoTime())));
   }
 
   private void sendEnded(int nodeId, int groupId, long transferId) {

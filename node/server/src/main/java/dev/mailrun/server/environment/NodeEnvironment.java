@@ -1,7 +1,7 @@
 package dev.mailrun.server.environment;
 
 import dev.mailrun.cluster.time.MachineClocks;
-import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.transport.EventLoop;
@@ -45,18 +45,20 @@ public record NodeEnvironment(
    *
    * @param fileWriter prepares log segments and writes small files
    * @param prefetcher reads the run records that commands wait for
-   * @param scanner reads indexes, snapshots and old log entries
+   * @param scanner reads indexes and old log entries
    * @param searcher reads the pages of listings, in any order
+   * @param copier reads snapshots and writes their files, in any order
    */
   public record Storage(
       DataDirectory directory,
       StateDirectory stateDirectory,
-      StateStore store,
+      ArchiveStore store,
       Executor walWriter,
       Executor storeWriter,
       Executor storeFlusher,
       Executor fileWriter,
       Executor prefetcher,
       Executor scanner,
-      Executor searcher) {}
+      Executor searcher,
+      Executor copier) {}
 }

@@ -4,8 +4,10 @@ import dev.mailrun.storage.disk.Checksums;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,10 +77,14 @@ final class ArchiveFile implements AutoCloseable {
   final Block root;
   final SlotSummary summary;
   final KeyFilter filter;
-  private final Disk.OpenFile file;
+  private final Disk disk;
 
-  private ArchiveFile(Disk.OpenFile file, FileKind kind, long id) {
-    this.file = file;
+  /** Null for histories. They are rarely read, and snapshots bring hundreds for each partition. */
+  private final Disk.@Nullable OpenFile keptFile;
+
+  private ArchiveFile(Disk disk, Disk.OpenFile file, FileKind kind, long id) {
+    this.disk = disk;
+    this.keptFile = kind == FileKind.RUNS ? file : null;
     this.kind = kind;
     this.id = id;
     sizeBytes = file.getSize();
@@ -109,7 +115,11 @@ final class ArchiveFile implements AutoCloseable {
     }
     Disk.OpenFile file = disk.open(path);
     try {
-      return new ArchiveFile(file, kind, id);
+      var opened = new ArchiveFile(disk, file, kind, id);
+      if (opened.keptFile == null) {
+        file.close();
+      }
+      return opened;
     } catch (RuntimeException e) {
       try (file) {
         throw e;
@@ -153,11 +163,45 @@ final class ArchiveFile implements AutoCloseable {
   @Override
   public void close() {
     filter.close();
-    file.close();
+    if (keptFile != null) {
+      keptFile.close();
+    }
+  }
+
+  /**
+   * Returns the frames of adjacent {@code extents}, with verified checksums. It reads them at once,
+   * and does not let them displace the pages of live runs.
+   */
+  List<byte[]> readStoredFrames(List<Extent> extents) {
+    long offset = extents.getFirst().offset;
+    ByteBuffer bytes = ByteBuffer.allocate(extents.stream().mapToInt(Extent::sizeBytes).sum());
+    // The eviction takes a second descriptor, which the kept file would never release.
+    try (Disk.OpenFile file = disk.open(getPath())) {
+      check(file.read(offset, bytes), "is truncated");
+      file.evictPages(offset, bytes.capacity());
+    }
+    List<byte[]> frames = new ArrayList<>();
+    for (Extent extent : extents) {
+      byte[] frame = new byte[extent.sizeBytes];
+      bytes.get(Math.toIntExact(extent.offset - offset), frame);
+      if (!isIntact(frame)) {
+        throw createDamageException(extent);
+      }
+      frames.add(frame);
+    }
+    return frames;
+  }
+
+  static boolean isIntact(byte[] frame) {
+    return frame.length >= FRAME_HEADER_BYTES
+        && Checksums.verifyFrame(ByteBuffer.wrap(frame)) != null;
   }
 
   private byte[] readFrame(Extent extent) {
-    byte[] frame = readVerified(extent);
+    return decodeFrame(readVerified(extent));
+  }
+
+  static byte[] decodeFrame(byte[] frame) {
     return frame[Checksums.BYTES] == PLAIN_FRAME
         ? Arrays.copyOfRange(frame, FRAME_HEADER_BYTES, frame.length)
         : Compressor.decompressBytes(frame, FRAME_HEADER_BYTES);
@@ -166,11 +210,23 @@ final class ArchiveFile implements AutoCloseable {
   /** Returns the bytes of {@code extent}, with their checksum. */
   private byte[] readVerified(Extent extent) {
     byte[] bytes = new byte[extent.sizeBytes];
-    if (!file.read(extent.offset, ByteBuffer.wrap(bytes))
-        || Checksums.verifyFrame(ByteBuffer.wrap(bytes)) == null) {
-      throw new CorruptionException(getPath() + " is damaged at offset " + extent.offset);
+    if (!readBytes(extent.offset, ByteBuffer.wrap(bytes)) || !isIntact(bytes)) {
+      throw createDamageException(extent);
     }
     return bytes;
+  }
+
+  private boolean readBytes(long offset, ByteBuffer buffer) {
+    if (keptFile != null) {
+      return keptFile.read(offset, buffer);
+    }
+    try (Disk.OpenFile file = disk.open(getPath())) {
+      return file.read(offset, buffer);
+    }
+  }
+
+  private CorruptionException createDamageException(Extent extent) {
+    return new CorruptionException(getPath() + " is damaged at offset " + extent.offset);
   }
 
   private void check(boolean condition, String problem) {

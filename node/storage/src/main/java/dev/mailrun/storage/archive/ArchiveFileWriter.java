@@ -15,6 +15,9 @@ final class ArchiveFileWriter {
   /** An fsync of the Raft log waits behind whatever the disk has queued. */
   private static final int WRITEBACK_BYTES = 256 << 10;
 
+  /** A copy would otherwise displace the pages of live runs, and end with one long fsync. */
+  private static final int EVICTION_BYTES = 4 << 20;
+
   private static final int INDEX_BLOCK_DIVISOR = 2;
 
   private final Disk disk;
@@ -30,6 +33,7 @@ final class ArchiveFileWriter {
   private final Block.Builder root = new Block.Builder();
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private long writtenBytes;
+  private long evictedBytes;
   private byte[] lastKey = {};
   private long lastHash;
   private long keyCount;
@@ -50,6 +54,44 @@ final class ArchiveFileWriter {
   }
 
   void addRow(byte[] storedKey, byte[] value) {
+    recordRow(storedKey, ArchiveRows.getTime(value), value.length);
+    rows.addRow(storedKey, value);
+    compressedValueBytes += Compressor.isCompressed(value) ? value.length : 0;
+    if (rows.getSizeBytes() >= blockBytes) {
+      endBlock();
+    }
+  }
+
+  /**
+   * Appends a block of another file as it is stored, or returns false if it is damaged or out of
+   * order. It is decoded only for the filter and the summary. A file cannot also take single rows.
+   */
+  boolean tryAddStoredFrame(byte[] frame) {
+    if (!ArchiveFile.isIntact(frame)) {
+      return false;
+    }
+    var block = new Block(ArchiveFile.decodeFrame(frame));
+    if (Arrays.compareUnsigned(lastKey, block.getKey(0)) >= 0) {
+      return false;
+    }
+    for (int row = 0; row < block.getRowCount(); row++) {
+      recordRow(block.getKey(row), block.getValueTime(row), block.getValueLength(row));
+    }
+    var extent = new Extent(writtenBytes + output.size(), frame.length);
+    output.writeBytes(frame);
+    addIndexRow(extent);
+    if (output.size() >= WRITEBACK_BYTES) {
+      writeOutput();
+    }
+    if (writtenBytes - evictedBytes >= EVICTION_BYTES) {
+      file.sync();
+      file.evictPages(evictedBytes, Math.toIntExact(writtenBytes - evictedBytes));
+      evictedBytes = writtenBytes;
+    }
+    return true;
+  }
+
+  private void recordRow(byte[] storedKey, long time, int valueLength) {
     if (Arrays.compareUnsigned(lastKey, storedKey) >= 0) {
       throw new IllegalArgumentException("the rows of an archive file are not in ascending order");
     }
@@ -61,15 +103,7 @@ final class ArchiveFileWriter {
     }
     lastHash = hash;
     lastKey = storedKey;
-    summary.addRow(
-        ArchiveKeys.getSlot(storedKey),
-        ArchiveRows.getTime(value),
-        storedKey.length + value.length);
-    rows.addRow(storedKey, value);
-    compressedValueBytes += Compressor.isCompressed(value) ? value.length : 0;
-    if (rows.getSizeBytes() >= blockBytes) {
-      endBlock();
-    }
+    summary.addRow(ArchiveKeys.getSlot(storedKey), time, storedKey.length + valueLength);
   }
 
   /** Makes the file durable and opens it. Without rows, it deletes the file and returns null. */
@@ -117,7 +151,11 @@ final class ArchiveFileWriter {
   private void endBlock() {
     boolean isCompressible = compressedValueBytes < rows.getSizeBytes() / 8 * 7;
     compressedValueBytes = 0;
-    index.addRow(lastKey, addFrame(rows.takeBytes(), isCompressible).encode());
+    addIndexRow(addFrame(rows.takeBytes(), isCompressible));
+  }
+
+  private void addIndexRow(Extent extent) {
+    index.addRow(lastKey, extent.encode());
     if (index.getSizeBytes() >= blockBytes / INDEX_BLOCK_DIVISOR) {
       endIndexBlock();
     }

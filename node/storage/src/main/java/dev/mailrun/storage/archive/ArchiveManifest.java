@@ -23,7 +23,7 @@ final class ArchiveManifest {
   /** The staged rows of the write with this sequence, as a {@link Block}. */
   private static final byte LOG = 66;
 
-  /** The sequence and the deleted slots of the file with this ID. */
+  /** The sequence, {@link LiveFile#isFinal} and the deleted slots of the file with this ID. */
   private static final byte FILE = 67;
 
   private static final int NUMBER_OFFSET = Integer.BYTES + 2;
@@ -65,8 +65,8 @@ final class ArchiveManifest {
 
   static void putFile(WriteBatch batch, LiveFile live) {
     byte[] deletedSlots = live.encodeDeletedSlots();
-    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + deletedSlots.length);
-    value.putLong(live.sequence).put(deletedSlots);
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + 1 + deletedSlots.length);
+    value.putLong(live.sequence).put((byte) (live.isFinal ? 1 : 0)).put(deletedSlots);
     batch.put(Table.REPLICAS, encodeKey(FILE, live.file.kind, live.file.id), value.array());
   }
 
@@ -82,9 +82,10 @@ final class ArchiveManifest {
         kind,
         (id, value) -> {
           ByteBuffer input = ByteBuffer.wrap(value);
-          action.accept(
-              new LiveFile(
-                  ArchiveFile.open(disk, kind, id), input.getLong(), BitSet.valueOf(input)));
+          long sequence = input.getLong();
+          boolean isFinal = input.get() != 0;
+          ArchiveFile file = ArchiveFile.open(disk, kind, id);
+          action.accept(new LiveFile(file, sequence, BitSet.valueOf(input), isFinal));
         });
   }
 

@@ -20,6 +20,7 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
   private final StateStore.Snapshot inner;
   private final Consumer<ArchiveSnapshot> onClose;
   private volatile boolean isClosed;
+  private boolean isInnerClosed;
 
   ArchiveSnapshot(
       StateStore.Snapshot inner, ArchiveVersion version, Consumer<ArchiveSnapshot> onClose) {
@@ -96,8 +97,16 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
   @Override
   public void close() {
     isClosed = true;
-    inner.close();
+    closeInner();
     onClose.accept(this);
+  }
+
+  /** Leaves only the archive's tables readable, so that the other store keeps no garbage. */
+  void closeInner() {
+    if (!isInnerClosed) {
+      isInnerClosed = true;
+      inner.close();
+    }
   }
 
   private FileSet getSet(Table table) {

@@ -43,8 +43,11 @@ final class ArchiveState {
 
   private volatile ArchiveVersion previous;
 
-  /** Recovers the archive that {@code inner} describes, and deletes all other files. */
-  ArchiveState(StateStore inner, Disk disk) {
+  /**
+   * Recovers the archive that {@code inner} describes, and deletes all other files but {@code
+   * keptPaths}.
+   */
+  ArchiveState(StateStore inner, Disk disk, Set<String> keptPaths) {
     this.inner = inner;
     List<LiveFile> opened = new ArrayList<>();
     try {
@@ -54,7 +57,7 @@ final class ArchiveState {
       Set<String> paths = opened.stream().map(live -> live.file.getPath()).collect(toSet());
       disk.list(ArchiveStore.DIRECTORY).stream()
           .map(name -> ArchiveStore.DIRECTORY + "/" + name)
-          .filter(path -> !paths.contains(path))
+          .filter(path -> !paths.contains(path) && !keptPaths.contains(path))
           .forEach(disk::delete);
       opened.sort(Comparator.comparingLong(live -> live.sequence));
       latest =
@@ -176,6 +179,22 @@ final class ArchiveState {
     ArchiveVersion version = latest.withNextSequence();
     var added = new LiveFile(file, version.sequence(), new BitSet());
     commitFiles(version, file.kind, version.getSet(file.kind), List.of(), added, new WriteBatch());
+  }
+
+  /** Adds files that precede all others, and are in the order from the earliest to the latest. */
+  void addOldestFiles(List<LiveFile> added) {
+    var batch = new WriteBatch();
+    ArchiveVersion version = latest.withNextSequence();
+    long sequence = version.streamFiles().mapToLong(live -> live.sequence).reduce(0, Math::min);
+    for (LiveFile unordered : added.reversed()) {
+      LiveFile live = unordered.withSequence(--sequence);
+      ArchiveManifest.putFile(batch, live);
+      FileSet set = version.getSet(live.file.kind);
+      List<LiveFile> files = new ArrayList<>(set.files());
+      files.addFirst(live);
+      version = version.withSet(live.file.kind, set.withFiles(files));
+    }
+    commitVersion(version, batch);
   }
 
   /** Replaces adjacent files by one with the same visible rows, or by none. */

@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A write gives it the staged rows and the horizons as rows of the {@link ArchiveManifest},
  *       in one batch with the other mutations. So it costs no sync of its own.
  *   <li>A new file and its directory are synced before the write that adds it to the manifest, and
- *       removes the staged rows or the files that it replaces. A start deletes every other file.
+ *       removes the staged rows or the files that it replaces. A start deletes every other file,
+ *       except the {@link ArchiveCopies}.
  *   <li>A file is deleted only after a flush has made its removal from the manifest durable, and
  *       when no snapshot or read uses it.
  *   <li>{@link #deleteSlots} deletes the archive's rows first. A crash may leave the others.
@@ -54,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Reads depend on the horizons, and never on whether an expired row is still in a file.
  */
-public final class ArchiveStore implements StateStore {
+public class ArchiveStore implements StateStore {
   public static final String DIRECTORY = "archive";
 
   /** Merges copy up to this many bytes for each sealed one, which exceeds what they need. */
@@ -81,6 +82,7 @@ public final class ArchiveStore implements StateStore {
   private final Disk disk;
   private final ArchiveSettings settings;
   private final ArchiveState state;
+  private final ArchiveCopies copies;
   private final ArchiveMaintenance maintenance;
   private final Set<ArchiveSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
@@ -115,7 +117,9 @@ public final class ArchiveStore implements StateStore {
     this.disk = disk;
     this.settings = settings;
     try {
-      state = new ArchiveState(inner, disk);
+      copies = new ArchiveCopies(disk);
+      state = new ArchiveState(inner, disk, copies.listPaths());
+      copies.dropUnusable(state.getLatest());
     } catch (RuntimeException e) {
       try (inner) {
         throw e;
@@ -166,6 +170,7 @@ public final class ArchiveStore implements StateStore {
     try (ArchiveSnapshot snapshot = openArchiveSnapshot()) {
       snapshot.version.streamFiles().forEach(live -> live.file.verifyBlocks());
     }
+    copies.verifyBlocks();
   }
 
   /** Also compresses the large archived values of {@code batch}, which followers then copy. */
@@ -198,7 +203,8 @@ public final class ArchiveStore implements StateStore {
     }
   }
 
-  private static boolean isArchiveMutation(Mutation mutation) {
+  /** Returns whether {@code mutation} changes the archive, and not the underlying store. */
+  public static boolean isArchiveMutation(Mutation mutation) {
     return ArchiveRows.isArchiveTable(mutation.table()) || mutation.table() == Table.ARCHIVE_EXPIRY;
   }
 
@@ -232,6 +238,30 @@ public final class ArchiveStore implements StateStore {
   /** Adds the rows of a file, like a write. The store must never have had their keys. */
   public void addFile(PreparedFile prepared) {
     runLocked(maintenanceLock, () -> runLocked(writeLock, () -> state.addFile(prepared.file)));
+    isMaintenanceDue = true;
+  }
+
+  /** Returns the present archive of {@code slots}. It reads no file. */
+  public ArchiveExport openExport(SlotRange slots) {
+    ArchiveSnapshot snapshot = openArchiveSnapshot();
+    snapshot.closeInner();
+    return new ArchiveExport(snapshot, slots);
+  }
+
+  public ArchiveCopies getCopies() {
+    return copies;
+  }
+
+  ArchiveFileWriter createWriter(FileKind kind, long maxKeyCount) {
+    return maintenance.createWriter(kind, maxKeyCount);
+  }
+
+  boolean isFinalShare(ArchiveShare share, long totalBytes) {
+    return new MergePolicy(settings).isFinalShare(share, totalBytes);
+  }
+
+  void addOldestFiles(List<LiveFile> files) {
+    runLocked(maintenanceLock, () -> runLocked(writeLock, () -> state.addOldestFiles(files)));
     isMaintenanceDue = true;
   }
 

@@ -1,5 +1,6 @@
 package dev.mailrun.storage.archive;
 
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -67,6 +68,16 @@ final class Block {
 
   byte[] getValue(int row) {
     return copyField(BOUNDS_PER_ROW * row + 2);
+  }
+
+  int getValueLength(int row) {
+    return bounds[BOUNDS_PER_ROW * row + 3] - bounds[BOUNDS_PER_ROW * row + 2];
+  }
+
+  /** Returns the time in the value of an archived row, without a copy of its body. */
+  long getValueTime(int row) {
+    int start = bounds[BOUNDS_PER_ROW * row + 2];
+    return ArchiveRows.getTime(Arrays.copyOfRange(bytes, start, start + ArchiveRows.HEADER_BYTES));
   }
 
   /** Returns the first row at or after {@code key}, or the number of rows. */

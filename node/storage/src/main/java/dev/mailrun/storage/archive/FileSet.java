@@ -46,7 +46,7 @@ record FileSet(
     long hash = KeyFilter.computeHash(storedKey, 1 + lookupLength);
     for (int index = files.size() - 1; index >= 0 && value == null; index--) {
       LiveFile live = files.get(index);
-      if ((lookupLength == 0 || live.file.filter.mayContain(hash)) && live.hasSlot(slot)) {
+      if (live.hasSlot(slot) && (lookupLength == 0 || live.file.filter.mayContain(hash))) {
         if (!mayBlock) {
           return StateStore.UNCACHED;
         }

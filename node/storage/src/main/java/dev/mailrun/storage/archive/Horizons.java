@@ -27,6 +27,11 @@ final class Horizons {
     return times[index < 0 ? -index - 2 : index];
   }
 
+  /** Returns the first slot after {@code slot} that has another time. */
+  int findEndSlot(int slot) {
+    return Arrays.stream(firstSlots).filter(first -> first > slot).findFirst().orElse(Slots.COUNT);
+  }
+
   long getMaxTime() {
     return Arrays.stream(times).max().orElseThrow();
   }

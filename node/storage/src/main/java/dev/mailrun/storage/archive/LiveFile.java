@@ -10,11 +10,19 @@ final class LiveFile {
   /** The file has the writes up to this number. Of two rows with one key, the later one counts. */
   final long sequence;
 
+  /** Whether the file never merges with others. See {@link MergePolicy#isFinalShare}. */
+  final boolean isFinal;
+
   private final BitSet deletedSlots;
   private final double keptRowBytes;
 
   /** It keeps {@code deletedSlots}, which nobody may change. */
   LiveFile(ArchiveFile file, long sequence, BitSet deletedSlots) {
+    this(file, sequence, deletedSlots, false);
+  }
+
+  LiveFile(ArchiveFile file, long sequence, BitSet deletedSlots, boolean isFinal) {
+    this.isFinal = isFinal;
     this.file = file;
     this.sequence = sequence;
     this.deletedSlots = deletedSlots;
@@ -32,7 +40,25 @@ final class LiveFile {
     }
     var deleted = (BitSet) deletedSlots.clone();
     deleted.set(slots.firstSlot(), slots.endSlot());
-    return new LiveFile(file, sequence, deleted);
+    return new LiveFile(file, sequence, deleted, isFinal);
+  }
+
+  LiveFile withSequence(long newSequence) {
+    return new LiveFile(file, newSequence, deletedSlots, isFinal);
+  }
+
+  ArchiveShare describeShare(SlotRange slots) {
+    var deleted = new BitSet();
+    deleted.set(slots.firstSlot(), slots.endSlot());
+    deleted.and(deletedSlots);
+    // A share also has the blocks of the deleted slots.
+    double fraction = file.summary.sumRowBytes(slots) / file.summary.sumRowBytes(SlotRange.ALL);
+    return new ArchiveShare(
+        file.id,
+        file.kind == FileKind.HISTORIES,
+        Math.round(fraction * (double) file.sizeBytes),
+        Math.round(fraction * (double) file.keyCount),
+        deleted);
   }
 
   boolean hasSlot(int slot) {

@@ -23,10 +23,10 @@ final class Merge {
     this.inputs = inputs;
     this.liveBytes = estimateLiveBytes(set, inputs);
     this.writer = writer;
-    boolean hasEarlierFile = !set.files().getFirst().equals(inputs.getFirst());
+    // Even the first file keeps its tombstones, since an import may yet add earlier files.
     rows =
         new FileSet(null, null, inputs, set.horizons())
-            .openCursor(ArchiveKeys.END, /* keepsTombstones= */ hasEarlierFile);
+            .openCursor(ArchiveKeys.END, /* keepsTombstones= */ true);
     hasRow = rows.seek(new byte[1]);
   }
 

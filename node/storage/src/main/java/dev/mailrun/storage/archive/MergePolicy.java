@@ -24,6 +24,16 @@ final class MergePolicy {
     this.settings = settings;
   }
 
+  /**
+   * Returns whether {@code share} is large among all of its kind, which have {@code totalBytes}. It
+   * then covers a whole period of closing times, so a merge with its neighbours, which cover other
+   * periods, would only delay its expiry.
+   */
+  boolean isFinalShare(ArchiveShare share, long totalBytes) {
+    return share.sizeBytes()
+        > Math.max(settings.sealBytes(), totalBytes / share.getKind().finalSizeDivisor / 2);
+  }
+
   /** Returns sequences of adjacent files that are worth merging, and have no busy file. */
   List<List<LiveFile>> listCandidates(
       FileKind kind,
@@ -39,7 +49,8 @@ final class MergePolicy {
     List<LiveFile> window = new ArrayList<>();
     long windowBytes = 0;
     for (LiveFile live : set.files()) {
-      boolean isExcluded = isBusy.test(live) || live.file.sizeBytes > finalBytes / 2;
+      boolean isExcluded =
+          isBusy.test(live) || live.isFinal || live.file.sizeBytes > finalBytes / 2;
       if (!isExcluded) {
         window.add(live);
         windowBytes += live.file.sizeBytes;
@@ -67,7 +78,7 @@ final class MergePolicy {
     return candidates;
   }
 
-  /** Garbage remains after a partition has left, and in the files that its snapshot has filled. */
+  /** Garbage remains after a partition has left. */
   private static void addGarbageCandidate(
       FileSet set,
       Predicate<LiveFile> isBusy,

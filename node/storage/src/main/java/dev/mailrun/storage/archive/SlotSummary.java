@@ -1,5 +1,6 @@
 package dev.mailrun.storage.archive;
 
+import dev.mailrun.protocol.SlotRange;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
@@ -94,6 +95,12 @@ final class SlotSummary {
 
   long getMaxTime(int index) {
     return entries.getLong(index * ENTRY_BYTES + MAX_TIME_OFFSET);
+  }
+
+  double sumRowBytes(SlotRange slots) {
+    return IntStream.range(findCeiling(slots.firstSlot()), findCeiling(slots.endSlot()))
+        .mapToDouble(this::getRowBytes)
+        .sum();
   }
 
   /** Returns the size before the compression of blocks. */

@@ -71,10 +71,7 @@ class ArchiveStoreTest {
     int failureCount = 0;
     for (int seed = 0; seed < 60; seed++) {
       random = new SplittableRandom(seed);
-      disk = new MemoryDisk();
-      inner = new MemoryStateStore();
-      expectedRows = new TreeMap<>();
-      reopenStore(drawSettings());
+      replaceStore(drawSettings());
       for (int round = 0; round < 12; round++) {
         failureCount += changeUntilCrash() ? 1 : 0;
       }
@@ -178,6 +175,134 @@ class ArchiveStoreTest {
 
       assertThat(expectedRows).isNotEmpty();
       assertReadsMatch(copy, expectedRows);
+    }
+  }
+
+  @Test
+  void importsMatchAModelAlthoughLaterWritesPrecedeTheirFiles() {
+    for (int seed = 0; seed < 100; seed++) {
+      random = new SplittableRandom(seed);
+      replaceStore(drawSettings());
+      writeBatches(random.nextInt(100));
+      // The second import copies shares of copies.
+      for (int round = 0; round < 2; round++) {
+        moveSlots(drawSlots());
+        assertReadsMatch(store, expectedRows);
+        flushUntilIdle();
+        reopenStore(drawSettings());
+        assertReadsMatch(store, expectedRows);
+        writeBatches(random.nextInt(30));
+      }
+    }
+  }
+
+  /** Replaces the store by a new one that has imported {@code slots}. */
+  private void moveSlots(SlotRange slots) {
+    try (ArchiveStore source = store;
+        ArchiveExport export = source.openExport(slots)) {
+      source.deleteSlots(SlotRange.ALL);
+      source.flush();
+      disk = new MemoryDisk();
+      inner = new MemoryStateStore();
+      store = new ArchiveStore(inner, disk, drawSettings(), random);
+      expectedRows.keySet().removeIf(key -> !slots.contains(key.getSlot()));
+      store.write(export.takeMutations(Integer.MAX_VALUE));
+      writeBatches(random.nextInt(40));
+      var files = new ArchiveImport(store, slots, export.getShares());
+      copyFrames(export, files);
+      assertThat(files.addToStore()).isTrue();
+    }
+  }
+
+  private void replaceStore(ArchiveSettings settings) {
+    disk = new MemoryDisk();
+    inner = new MemoryStateStore();
+    expectedRows = new TreeMap<>();
+    reopenStore(settings);
+  }
+
+  private void copyFrames(ArchiveExport export, ArchiveImport files) {
+    export.skipShares(files.listCopiedShares());
+    while (export.hasFrames()) {
+      assertThat(files.writeFrames(export.readFrames(1 << random.nextInt(14)))).isTrue();
+    }
+  }
+
+  @Test
+  void importResumesAfterAPowerLossAtAnyDiskOperation() {
+    writeRuns(0, 2_000);
+    flushUntilIdle();
+    var slots = new SlotRange(2, 6);
+    expectedRows.keySet().removeIf(key -> !slots.contains(key.getSlot()));
+    try (ArchiveStore source = store) {
+      disk = new MemoryDisk();
+      inner = new MemoryStateStore();
+      store = new ArchiveStore(inner, disk, SMALL, random);
+      int crashCount = 0;
+      for (boolean isComplete = false; !isComplete; crashCount++) {
+        try (ArchiveExport export = source.openExport(slots)) {
+          var files = new ArchiveImport(store, slots, export.getShares());
+          disk.failAfter(crashCount % 40);
+          copyFrames(export, files);
+          isComplete = true;
+        } catch (UncheckedIOException _) {
+          assertThat(crashCount).isLessThan(1_000);
+        }
+        int copyCount = store.getCopies().getCount();
+        disk.losePower(random);
+        reopenStore(SMALL);
+        assertThat(store.getCopies().getCount()).isGreaterThanOrEqualTo(copyCount);
+        assertThat(readRows(store)).isEmpty();
+      }
+      assertThat(crashCount).isGreaterThan(10);
+      try (ArchiveExport export = source.openExport(slots)) {
+        store.write(export.takeMutations(Integer.MAX_VALUE));
+        assertThat(new ArchiveImport(store, slots, export.getShares()).addToStore()).isTrue();
+        assertThat(listFiles()).hasSameSizeAs(export.getShares());
+      }
+    }
+    assertReadsMatch(store, expectedRows);
+  }
+
+  @Test
+  void largeSharesOfSeveralPartitionsAreNotRewritten() {
+    writeRuns(0, 40_000);
+    flushUntilIdle();
+    try (ArchiveStore source = store) {
+      disk = new MemoryDisk();
+      inner = new MemoryStateStore();
+      store = new ArchiveStore(inner, disk, SMALL, random);
+      for (int slot = 0; slot < SLOT_COUNT; slot += 2) {
+        var slots = new SlotRange(slot, slot + 2);
+        try (ArchiveExport export = source.openExport(slots)) {
+          var files = new ArchiveImport(store, slots, export.getShares());
+          copyFrames(export, files);
+          assertThat(files.addToStore()).isTrue();
+        }
+      }
+      assertThat(sumFileBytes()).isLessThan(source.getFileBytes() * 5 / 4);
+    }
+    List<String> copiedNames = listFiles();
+    flushUntilIdle();
+
+    long rewrittenBytes =
+        listFiles().stream()
+            .filter(name -> !copiedNames.contains(name))
+            .mapToLong(name -> getSize(ArchiveStore.DIRECTORY + "/" + name))
+            .sum();
+    assertThat(rewrittenBytes).isLessThan(sumFileBytes() / 8);
+    assertThat(readRows(store)).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void exportDetectsADamagedBlockBeforeItIsSent() {
+    writeRuns(0, 24);
+    flushUntilIdle();
+    disk.flipBit(ArchiveStore.DIRECTORY + "/" + listFiles().getFirst(), 20, 0);
+
+    try (ArchiveExport export = store.openExport(SlotRange.ALL)) {
+      assertThatThrownBy(() -> export.getShares().forEach(_ -> export.readFrames(1 << 20)))
+          .isInstanceOf(CorruptionException.class);
     }
   }
 

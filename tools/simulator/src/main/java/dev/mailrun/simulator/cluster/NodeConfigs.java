@@ -110,7 +110,11 @@ final class NodeConfigs {
         defaults.raft(),
         log,
         defaults.apply(),
-        defaults.snapshots(),
+        new ReplicationSettings.Snapshots(
+            defaults.snapshots().chunkBytes(),
+            defaults.snapshots().bytesPerSecond(),
+            defaults.snapshots().minFreeBytes(),
+            tiny.snapshots().resumeTimeout()),
         ReplicationSettings.DiskVerification.DEFAULT);
   }
 }

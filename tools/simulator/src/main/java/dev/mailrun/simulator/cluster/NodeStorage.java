@@ -1,6 +1,7 @@
 package dev.mailrun.simulator.cluster;
 
 import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.archive.ArchiveCopies;
 import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.MemoryDisk;
@@ -49,6 +50,13 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
 
   public boolean hasArchiveFiles() {
     return !disk.list(ArchiveStore.DIRECTORY).isEmpty();
+  }
+
+  /** Returns the number of archive files that snapshots have delivered, but not yet installed. */
+  public long countArchiveCopies() {
+    return disk.list(ArchiveStore.DIRECTORY).stream()
+        .filter(name -> name.endsWith(ArchiveCopies.MARKER_SUFFIX))
+        .count();
   }
 
   public long getUsedBytes() {

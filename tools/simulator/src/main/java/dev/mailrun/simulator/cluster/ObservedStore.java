@@ -17,25 +17,19 @@ final class ObservedStore {
 
   private ObservedStore() {}
 
-  /** {@code listener} gets each snapshot that is restricted to some slots. */
+  /** {@code listener} gets {@code snapshot} if that is restricted to some slots. */
   @SuppressWarnings("unchecked")
-  static StateStore wrapStore(
-      StateStore store, BiConsumer<KeyValueReader, List<SlotRange>> listener) {
+  static StateStore.Snapshot wrapSnapshot(
+      StateStore.Snapshot snapshot, BiConsumer<KeyValueReader, List<SlotRange>> listener) {
     return createProxy(
-        StateStore.class,
-        store,
-        (_, _, opened) ->
-            opened instanceof StateStore.Snapshot snapshot
-                ? createProxy(
-                    StateStore.Snapshot.class,
-                    snapshot,
-                    (methodName, arguments, result) -> {
-                      if (methodName.equals("restrictTo")) {
-                        listener.accept(snapshot, (List<SlotRange>) arguments[0]);
-                      }
-                      return result;
-                    })
-                : opened);
+        StateStore.Snapshot.class,
+        snapshot,
+        (methodName, arguments, result) -> {
+          if (methodName.equals("restrictTo")) {
+            listener.accept(snapshot, (List<SlotRange>) arguments[0]);
+          }
+          return result;
+        });
   }
 
   private static <T> T createProxy(Class<T> type, T target, Interceptor interceptor) {

@@ -21,7 +21,7 @@ import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.runtime.SimulatedIoLoops;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
-import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.ConfirmationRequest;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
@@ -322,7 +322,8 @@ public final class SimulatedNode {
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> readLatency),
                 loop.createThread(() -> readLatency),
-                loop.createThread(() -> readLatency)),
+                loop.createThread(() -> readLatency),
+                loop.createThread(() -> getWriteLatency(readLatency))),
             meters,
             failure -> {
               // Production halts here, so the rest of the current task must not run.
@@ -357,21 +358,21 @@ public final class SimulatedNode {
   }
 
   /** Replaces a corrupt store by an empty one, as a real process does. */
-  private StateStore openStore() {
-    StateStore opened;
+  private ArchiveStore openStore() {
+    ArchiveStore opened;
     try {
-      opened = SimulatedStores.openStore(storage, random);
+      opened = SimulatedStores.openStore(storage, backups, random);
     } catch (CorruptionException e) {
       if (!corruptionExpected) {
         throw e;
       }
       scheduler.trace(this, "replaces its store after", e);
       storage = storage.withEmptyStore();
-      opened = SimulatedStores.openStore(storage, random);
+      opened = SimulatedStores.openStore(storage, backups, random);
     }
     corruptionExpected = false;
     store = opened;
-    return backups == null ? opened : ObservedStore.wrapStore(opened, backups.snapshotListener());
+    return opened;
   }
 
   private Latency getWriteLatency(Latency healthyLatency) {

@@ -13,6 +13,7 @@ import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a node's store with record log settings that are drawn at each start, so that records
@@ -22,7 +23,8 @@ import java.util.random.RandomGenerator;
 final class SimulatedStores {
   private SimulatedStores() {}
 
-  static StateStore openStore(NodeStorage storage, RandomGenerator random) {
+  static ArchiveStore openStore(
+      NodeStorage storage, @Nullable NodeBackups backups, RandomGenerator random) {
     var settings =
         new RecordLogSettings(
 
@@ -48,7 +50,14 @@ final class SimulatedStores {
             /* mergeWidth= */ random.nextInt(2, 5));
     var store =
         new ArchiveStore(
-            recordLog, storage.disk(), archiveSettings, new SplittableRandom(random.nextLong()));
+            recordLog, storage.disk(), archiveSettings, new SplittableRandom(random.nextLong())) {
+          @Override
+          public Snapshot openSnapshot() {
+            return backups == null
+                ? super.openSnapshot()
+                : ObservedStore.wrapSnapshot(super.openSnapshot(), backups.snapshotListener());
+          }
+        };
     verifyRecords(store);
     store.verifyFiles();
     return store;

@@ -18,6 +18,8 @@ import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
 import dev.mailrun.simulator.runtime.SimulatedProcess;
 import dev.mailrun.storage.MemoryStateStore;
+import dev.mailrun.storage.archive.ArchiveSettings;
+import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.storage.disk.MemoryDisk;
@@ -29,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
@@ -153,7 +156,12 @@ final class MemberNode {
     return (nodeId, messenger, stateMachines) -> {
       var executors =
           new HostExecutors(
-              createThread(), createThread(), createThread(), createFlusher(), createThread());
+              createThread(),
+              createThread(),
+              createThread(),
+              createFlusher(),
+              createThread(),
+              createThread());
       var hostEnvironment =
           new HostEnvironment(
               process,
@@ -162,7 +170,11 @@ final class MemberNode {
               environment.directory(),
               new StateDirectory(stateDisk, true, "data")
                   .openFile(member.getMap().getClusterId(), nodeId),
-              store,
+              new ArchiveStore(
+                  store,
+                  environment.directory().getDisk(),
+                  ArchiveSettings.DEFAULT,
+                  new SplittableRandom(0)),
               executors,
               environment.random(),
               this::fail);
