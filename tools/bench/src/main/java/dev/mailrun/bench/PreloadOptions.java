@@ -38,6 +38,11 @@ final class PreloadOptions {
   @Nullable Integer closedRunCount;
 
   @Option(
+      names = "--full-size-closed-runs",
+      description = "Preload only closed runs of the workload, and no small ones.")
+  boolean hasFullSizeRuns;
+
+  @Option(
       names = "--node-memory",
       paramLabel = "BYTES",
       description =
@@ -112,6 +117,7 @@ final class PreloadOptions {
             now,
             now + preloadTime.toMillis(),
             preloadTime.plus(load.warmup).plus(load.duration).toMillis(),
-            load.computeClosingRate());
+            load.computeClosingRate(),
+            hasFullSizeRuns);
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * <p>Two cohorts have the workload's own runs, and closed at the rate at which its runs do. One
  * loses its runs during the expiry window, and the other its histories. The two cohorts between
- * them and the present have small runs, which stay unchanged until the window has ended.
+ * them and the present have small runs by default, which stay unchanged until the window has ended.
  *
  * @param cohorts in the order of their runs, and empty for a cluster that is not aged
  */
@@ -64,7 +64,12 @@ public record ClosedRuns(List<Cohort> cohorts) {
    * @param closingsPerSecond the rate at which it removes runs, and histories
    */
   public static ClosedRuns plan(
-      int runCount, long now, long windowStart, long windowMillis, double closingsPerSecond) {
+      int runCount,
+      long now,
+      long windowStart,
+      long windowMillis,
+      double closingsPerSecond,
+      boolean areAllFullSize) {
     long dueCount = Math.max(1, Math.round(closingsPerSecond * (double) windowMillis / 1e3));
     long smallCount = runCount - 2 * dueCount;
     if (smallCount < 2) {
@@ -81,7 +86,7 @@ public record ClosedRuns(List<Cohort> cohorts) {
         new Cohort(
             expiring.computeEndIndex(),
             (int) smallCount - historyCount,
-            false,
+            areAllFullSize,
             false,
             expiring.endClosedAt,
             now - HISTORY_RETENTION_MILLIS);
@@ -97,7 +102,7 @@ public record ClosedRuns(List<Cohort> cohorts) {
         new Cohort(
             losingHistory.computeEndIndex(),
             historyCount,
-            false,
+            areAllFullSize,
             true,
             losingHistory.endClosedAt,
             now);
