@@ -53,6 +53,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [A restarted node stores its leaders' checkpoints](checkpoint-history.md)
 - [Catching up without harming live traffic](catch-up.md)
 - [A snapshot that needs no log](snapshot-changes.md)
+- [Snapshots copy the archive's files](archive-copies.md)
 - [Restart time, and cold nodes under load](restart.md)
 - [Recovery rule: deciding that a disk has lost data](recovery-rule.md)
 - [Rebooted disks: telling a reboot from a restored volume](rebooted-disks.md)
