@@ -95,6 +95,9 @@ final class RepairScenario {
         "the payload",
         operator.executeQuery(query.build()).getEvents(0).getPayload(),
         CodecMarks.markIf(true, Payloads.encode("paid")));
+    operator.executeQuery(
+        query.setGetEvent(GetEvent.newBuilder().setSequence(2)).build(),
+        ResultCode.RESULT_CODE_EVENT_NOT_FOUND);
     checkEqual(
         "the answer to acknowledging an unread event",
         executeCommand(

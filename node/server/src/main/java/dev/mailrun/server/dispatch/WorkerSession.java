@@ -32,9 +32,7 @@ public final class WorkerSession {
     boolean canSendTask();
 
     /** Returns the result of {@link CommandHandlers#validateCommand}, which it may already know. */
-    default @Nullable CommandResult validateCommand(Command command) {
-      return CommandHandlers.validateCommand(command);
-    }
+    @Nullable CommandResult validateCommand(Command command);
 
     void sendTask(Task task);
 

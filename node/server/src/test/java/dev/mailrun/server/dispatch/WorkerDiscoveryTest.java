@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Discovery on virtual time, among nodes that always have a run that waits for a worker. */
@@ -134,6 +138,11 @@ class WorkerDiscoveryTest {
     void kill() {
       killed = true;
       sessions.forEach((node, session) -> node.dispatcher.detach(session));
+    }
+
+    @Override
+    public @Nullable CommandResult validateCommand(Command command) {
+      return CommandHandlers.validateCommand(command);
     }
 
     @Override

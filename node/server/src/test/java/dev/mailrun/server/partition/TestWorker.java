@@ -1,6 +1,8 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Request;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** An attached worker that collects its tasks. */
 public final class TestWorker implements WorkerSession.Link {
@@ -88,6 +91,11 @@ public final class TestWorker implements WorkerSession.Link {
     }
     takeTasksAfter(5_000).forEach(task -> commit(TestCommands.createWait(task, deadline)));
     harness.advanceMillis(1_000);
+  }
+
+  @Override
+  public @Nullable CommandResult validateCommand(Command command) {
+    return CommandHandlers.validateCommand(command);
   }
 
   @Override

@@ -214,9 +214,14 @@ public final class Operator {
   }
 
   public QueryResult executeQuery(Query query) {
+    return executeQuery(query, ResultCode.RESULT_CODE_OK);
+  }
+
+  /** Repeats {@code query} until its answer has {@code expectedCode}. */
+  public QueryResult executeQuery(Query query, ResultCode expectedCode) {
     List<QueryResult> results = new ArrayList<>();
     cluster.waitUntil(
-        "a query succeeds: " + query,
+        "a query answers " + expectedCode + ": " + query,
         () -> {
           results.clear();
           cluster
@@ -224,7 +229,7 @@ public final class Operator {
               .getFirst()
               .execute(client -> client.query(query, REQUEST_TIMEOUT.toNanos(), results::add));
           return scheduler.runUntil(() -> !results.isEmpty(), TIMEOUT)
-              && results.getFirst().getCode() == ResultCode.RESULT_CODE_OK;
+              && results.getFirst().getCode() == expectedCode;
         },
         TIMEOUT);
     return results.getFirst();
