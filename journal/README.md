@@ -24,6 +24,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Recorded scopes and loop state](recorded-scopes.md)
 - [Version markers in a rolling deploy](version-markers.md)
 - [The life of a task](task-lifecycle.md)
+- [Credits that add up to a worker's capacity](credits.md)
 - [Retrying runs that were parked for worker crashes](crash-retries.md)
 - [How fast a new worker reaches its backlog](worker-start.md)
 
@@ -81,6 +82,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Batches over HTTP, and what a single request costs](http-batches.md)
 - [Credentials and TLS](security.md)
 - [One linger for each acknowledgement, and warm leaders](turns.md)
+- [The latency of commands that wait for each other](sequential-latency.md)
 - [One scheduler for due work](scheduler.md)
 - [Pacing and admission](pacing-and-admission.md)
 - [Overload with senders that retry](overload.md)
@@ -101,6 +103,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Workloads other than shipments](other-workloads.md)
 - [Traffic that the product was not tuned to](traffic-mixes.md)
 - [CPU per send on three nodes of two cores](cpu-per-send.md)
+- [A worker's CPU for a send](worker-cpu.md)
 - [The engine's cost per send](engine-cpu.md)
 - [The event loop's CPU for a send](event-loop-cpu.md)
 - [One process uses its machine](several-loops.md)

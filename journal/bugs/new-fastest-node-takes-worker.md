@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 6b4c81d0.
 
-Status: the script passes. Shares of runs are still unequal.
+Status: fixed by [new credits](../credits.md), which replace the reservations below. Shares of runs still differ, by a bounded factor.
 
 ## Promise
 

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at 7b9fdc6, and repeated at 67377057.
 
-Status: partly fixed. The refusals end after a trial of one second, which takes about 2 s in the test
+Status: fixed. Waiting runs [no longer count toward admission](../sequential-latency.md#admission), which replaces both fixes below
 
 ## Promise
 
