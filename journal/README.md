@@ -40,6 +40,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 
 - [Storage layout](storage-layout.md)
 - [The record log](record-log.md)
+- [The archive of closed runs](archive.md)
 - [RocksDB tuning](rocksdb-tuning.md)
 - [Compaction at five million runs a node](compaction.md)
 - [Write-ahead log: a torn tail or a damaged one](write-ahead-log.md)
