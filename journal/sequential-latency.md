@@ -22,7 +22,7 @@ machine and slowed each other,** so only rows compare. All but the first row als
 | Four times the delay, at most 4 ms | 26, 52; 2.8 | 5.2, 10; 2.8; 444 | 14, 50; 3.4 | 4.0 | 45,200 |
 
 I expected the delay to win. It is near 1 ms until a node is almost saturated, so it gives a short linger at any moderate load: faster acknowledgements, which were within their limit
-anyway, for 10 to 30% more CPU and several times the fsyncs. At capacity it gains nothing. What a linger saves depends on how many commands it collects, which is the rate.
+anyway, for 10 to 30% more CPU, and more fsyncs, which were not counted. At capacity it gains nothing. What a linger saves depends on how many commands it collects, which is the rate.
 0b8e5fc7 has that design, and 19228f87 removes it. `WorkBudget` keeps its own measure of the delay, and `CommandLimit` its queue length.
 
 ## Changes
@@ -33,7 +33,7 @@ anyway, for 10 to 30% more CPU and several times the fsyncs. At capacity it gain
 | Only clients' commands lengthen the linger (c12c4021) | [The ticket mix](#a-new-mix): from 136 to 66 ms at p50 | 14% more CPU in that mix |
 | No `deferrable` requests (f21fd071) | 170 lines; a light asynchronous load no longer lingers for 16 or 32 ms | [About 0.27 cores](turns.md#a-nearly-idle-node) on such a node |
 
-Beside 15,000 `long` sends/s on a host that withheld two of the machine's cores on average, ten steps took 150 to 690 ms under every policy, the old one included.
+Beside 15,000 `long` sends/s on a host that withheld two of the machine's cores on average, ten steps took 150 to 690 ms at p50 under every policy, the old one included.
 
 ## Admission
 
@@ -41,7 +41,7 @@ Runs that waited for a credit counted toward admission while commits were slow. 
 still [refused other workflows' sends](bugs/new-small-worker-overloads-nodes.md) for 2 s. It dates from when a committing task kept its credit. A default worker now holds
 8,192 tasks, and an overloaded node admits about 1,024 commands, so the rule is deleted (7abcde28).
 
-Alternating runs on a busy machine had the new code at 55 to 93% of the old goodput, six times in a row. Its profile showed no cause, and in most of them the workers' CPU for a send had risen as well.
+Alternating runs on a busy machine had the new code at 61 to 93% of the old goodput, seven times in a row. Its profile showed no cause, and in most of them the workers' CPU for a send had risen as well.
 So both versions ran at the same time on the same cores, one node each, with a surge of 15 s. The new one also has [the new credits](credits.md).
 
 | Bottleneck | Version | Acks/s | Ack p50, p99, ms | Largest sampled handler backlog | Unrelated timeouts p99, ms |
@@ -52,6 +52,18 @@ So both versions ran at the same time on the same cores, one node each, with a s
 | | New | 14,202 | 68, 412 | 9,138 | 1,188 |
 
 With small workers, an overloaded node now accepts sends that they handle later, as it does when they are down.
+
+## Storms
+
+Two versions again shared their cores, with one cold node each, and 500 or 1,000 live sends/s.
+
+| Pair | Waits | All handled, s: without; with | Live ack p99, ms: without; with |
+|---|---|---|---|
+| Admission and credits | 30,000 | 6.4; 6.6 | 138; 124 |
+| The linger by clients' commands, with equal deadlines | 20,000, twice | 3.6 and 2.3; 3.4 and 2.0 | 166 and 70; 146 and 71 |
+| All three, and other changes of those 20 minutes | 30,000 | 3.7; 9.5 | 71; 111 |
+
+The last pair came first, and the other two did not repeat it. Its storms had different deadlines, so they did not meet the same competition for the cores.
 
 ## A busy run
 
