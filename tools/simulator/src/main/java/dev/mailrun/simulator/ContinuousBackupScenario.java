@@ -3,11 +3,15 @@ package dev.mailrun.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.server.backup.BackupName;
 import dev.mailrun.server.backup.BackupRepository;
@@ -29,6 +33,7 @@ import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Clients;
 import dev.mailrun.simulator.workload.Operator;
+import dev.mailrun.storage.StateStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +54,7 @@ import java.util.stream.Collectors;
 final class ContinuousBackupScenario {
   private static final Duration LOAD_PERIOD = Duration.ofSeconds(5);
   private static final int PROBE_COUNT = 40;
+  private static final int JOURNAL_LOSS_COUNT = 4;
 
   private final Simulation simulation;
   private final Scheduler scheduler;
@@ -82,7 +88,7 @@ final class ContinuousBackupScenario {
     return simulation -> new ContinuousBackupScenario(simulation, false).run(script);
   }
 
-  /** For a script that loses acknowledged entries, whose positions its logs then use again. */
+  /** For a script that may lose acknowledged entries. Nodes also lose rows of their journals. */
   static Consumer<Simulation> wrapDataLoss(Consumer<Simulation> script) {
     return simulation -> new ContinuousBackupScenario(simulation, true).run(script);
   }
@@ -94,7 +100,9 @@ final class ContinuousBackupScenario {
         "every group has a leader again",
         () -> simulation.cluster.findLeadersOfAllGroups() != null,
         Simulation.PROGRESS_TIMEOUT);
-    if (!losesData) {
+    if (losesData) {
+      planJournalLosses();
+    } else {
       planProbes();
     }
     for (int count = random.nextInt(4); count > 0; count--) {
@@ -110,6 +118,13 @@ final class ContinuousBackupScenario {
         "a backup follows the faults",
         () -> checker.listRestorable().stream().anyMatch(name -> name.windowStart() > endMillis),
         Simulation.PROGRESS_TIMEOUT);
+    simulation.cluster.waitUntil(
+        "every node has trimmed its journal",
+        () ->
+            simulation.faults.listMembers().stream()
+                .noneMatch(
+                    node -> BackupChecker.hasJournalRowBefore(node.getStore(), endMillis - 1_000)),
+        Simulation.PROGRESS_TIMEOUT);
     List<BackupName> names = checker.listRestorable();
     if (random.nextInt(3) == 0) {
       restoreBackup(names.get(random.nextInt(names.size())));
@@ -118,6 +133,28 @@ final class ContinuousBackupScenario {
 
   private Duration drawTime() {
     return new Latency(0, LOAD_PERIOD.toNanos()).draw(random);
+  }
+
+  private void planJournalLosses() {
+    for (SimulatedNode node : simulation.cluster.getNodes()) {
+      for (int count = 0; count < JOURNAL_LOSS_COUNT; count++) {
+        scheduler.schedule(
+            drawTime(), () -> node.execute(_ -> deleteJournalRows((StateStore) node.getStore())));
+      }
+    }
+  }
+
+  private void deleteJournalRows(StateStore nodeStore) {
+    var deletions = new WriteBatch();
+    try (KeyValueReader.Cursor cursor =
+        nodeStore.openCursor(Table.BACKUP_CHANGES, Slots.encodeKeyPrefix(Slots.COUNT))) {
+      for (boolean found = cursor.seek(Slots.encodeKeyPrefix(0)); found; found = cursor.next()) {
+        if (random.nextInt(4) == 0) {
+          deletions.delete(Table.BACKUP_CHANGES, cursor.getKey());
+        }
+      }
+    }
+    nodeStore.write(deletions);
   }
 
   private void planProbes() {

@@ -50,7 +50,8 @@ final class BackupParticipant {
         failure -> onReply.accept(StepReply.newBuilder().setStep(step).setFailure(failure).build());
     if (step == Step.STEP_PROBE || step == Step.STEP_OPEN) {
       abortBackup();
-      if (export != null && export.isBusy()) {
+      // A node that leads nothing is not asked to open a session, and must not fail the probe.
+      if (export != null && export.isBusy() && !partitions.listLedSlots().isEmpty()) {
         refuse.accept("The uploads of an earlier attempt have not ended");
       } else if (step == Step.STEP_PROBE) {
         onReply.accept(createReply(step, partitions.listLedSlots()).build());

@@ -1,10 +1,7 @@
 package dev.mailrun.server.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.time.ClusterClock;
-import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.server.backup.format.BackupMessage;
 import dev.mailrun.server.backup.format.BackupStatus;
@@ -21,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +30,7 @@ public final class BackupService {
   private static final int JOURNAL_INTERVALS = 180;
 
   private static final int FULL_DISK_JOURNAL_INTERVALS = 5;
+  private static final int TRIM_BATCH_SIZE = 2_000;
   private static final int POLLS_PER_INTERVAL = 60;
 
   /**
@@ -181,6 +180,7 @@ public final class BackupService {
   private void onMessage(int nodeId, BackupMessage message) {
     Consumer<StepReply> onReply =
         reply -> sendMessage(nodeId, message.toBuilder().setReply(reply).build());
+    ClusterMap map = member.getMap();
     if (message.hasStatus()) {
       status = message.getStatus();
     } else if (roles == null) {
@@ -193,8 +193,8 @@ public final class BackupService {
       }
     } else if (message.hasReply()) {
       roles.coordinator().onReply(nodeId, message.getBackupId(), message.getReply());
-    } else if (message.hasRequest()) {
-      String clusterId = requireNonNull(member.getMap()).getClusterId();
+    } else if (message.hasRequest() && map != null) {
+      String clusterId = map.getClusterId();
       roles
           .participant()
           .executeStep(clusterId, message.getBackupId(), message.getRequest(), onReply);
@@ -217,19 +217,34 @@ public final class BackupService {
         Math.max(
             status.getHeadTime() - intervalMillis,
             time == null ? 0 : time.earliest() - maxIntervals * intervalMillis);
-    NodeEnvironment.Storage storage = node.storage();
-    storage
-        .searcher()
-        .execute(
-            () -> {
-              WriteBatch deletions = ChangeReader.trimRows(storage.store(), logTime);
-              loop.execute(
+    trimRows(node.storage(), logTime);
+  }
+
+  /** Deletes batches until no row is left that ends before {@code logTime}. */
+  private void trimRows(NodeEnvironment.Storage storage, long logTime) {
+    executeOffLoop(
+        storage.searcher(),
+        () -> ChangeReader.trimRows(storage.store(), logTime, TRIM_BATCH_SIZE),
+        deletions -> {
+          if (deletions.getMutations().isEmpty()) {
+            scheduleTrim();
+            return;
+          }
+          storage
+              .storeWriter()
+              .execute(
                   () -> {
-                    if (!deletions.getMutations().isEmpty()) {
-                      storage.storeWriter().execute(() -> storage.store().write(deletions));
-                    }
-                    scheduleTrim();
+                    storage.store().write(deletions);
+                    loop.execute(() -> trimRows(storage, logTime));
                   });
-            });
+        });
+  }
+
+  private <T> void executeOffLoop(Executor executor, Supplier<T> task, Consumer<T> callback) {
+    executor.execute(
+        () -> {
+          T result = task.get();
+          loop.execute(() -> callback.accept(result));
+        });
   }
 }

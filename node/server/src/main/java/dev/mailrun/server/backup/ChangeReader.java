@@ -20,8 +20,6 @@ import java.util.TreeSet;
 
 /** Reads a partition's {@link ChangeJournal} from the position of an earlier backup on. */
 final class ChangeReader {
-  private static final int MAX_TRIMMED_ROWS = 20_000;
-
   /** Orders the elements of {@code ChangeRow.keys} by key, and so by slot, and then by table. */
   private static final Comparator<byte[]> KEY_ORDER =
       (first, second) -> {
@@ -114,8 +112,8 @@ final class ChangeReader {
     return Byte.toUnsignedInt(changedKey[1]) << Byte.SIZE | Byte.toUnsignedInt(changedKey[2]);
   }
 
-  /** Returns deletions of a bounded number of the rows that end before {@code logTime}. */
-  static WriteBatch trimRows(KeyValueReader store, long logTime) {
+  /** Returns deletions of up to {@code maxRowCount} rows that end before {@code logTime}. */
+  static WriteBatch trimRows(KeyValueReader store, long logTime, int maxRowCount) {
     var deletions = new WriteBatch();
     visitRows(
         store,
@@ -124,7 +122,7 @@ final class ChangeReader {
         (key, _, row) -> {
           boolean isObsolete =
               row.getLogTimesList().getLast() < logTime
-                  && deletions.getMutations().size() < MAX_TRIMMED_ROWS;
+                  && deletions.getMutations().size() < maxRowCount;
           if (isObsolete) {
             deletions.delete(Table.BACKUP_CHANGES, key);
           }

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class NodeExport {
   static final int MAX_UPLOADS = 8;
 
+  /** A call on a network file system can hang, and the coordinator would wait for it for ever. */
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  private static final String STALLED = "The export has made no progress for a minute";
+
   /** A chunk, the end of the chunks, or why the snapshot cannot be exported. */
   private record Read(@Nullable Chunk chunk, @Nullable IOException failure) {}
 
@@ -79,8 +84,8 @@ final class NodeExport {
   }
 
   StepReply getReply() {
-    if (session.isClosed() && !hasReadAll) {
-      abort("The export has made no progress for a minute");
+    if (environment.loop().getNanoTime() - nextReadNanos > STALL_TIMEOUT_NANOS) {
+      abort(STALLED);
     }
     return reply;
   }
@@ -154,7 +159,7 @@ final class NodeExport {
 
   private void onRead(@Nullable Read read) {
     if (read == null) {
-      abort("The export has made no progress for a minute");
+      abort(STALLED);
     } else if (read.failure() != null) {
       fail(read.failure());
     } else if (read.chunk() == null) {

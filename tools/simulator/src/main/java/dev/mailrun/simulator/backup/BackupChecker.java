@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.engine.restore.BackupExporter;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.server.backup.BackupName;
@@ -16,6 +18,7 @@ import dev.mailrun.server.backup.RangeReader;
 import dev.mailrun.server.backup.StoredBackup;
 import dev.mailrun.server.backup.format.PartitionCut;
 import dev.mailrun.server.partition.StoredPartition;
+import dev.mailrun.server.partition.format.ChangeRow;
 import dev.mailrun.server.partition.format.DependencyMetadata;
 import dev.mailrun.simulator.history.Violation;
 import java.io.IOException;
@@ -151,6 +154,19 @@ public final class BackupChecker {
                   .formatted(backup.getName(), getSlots(cut), slot));
         }
       }
+    }
+  }
+
+  public static boolean hasJournalRowBefore(KeyValueReader store, long logTime) {
+    try (KeyValueReader.Cursor cursor =
+        store.openCursor(Table.BACKUP_CHANGES, Slots.encodeKeyPrefix(Slots.COUNT))) {
+      for (boolean found = cursor.seek(Slots.encodeKeyPrefix(0)); found; found = cursor.next()) {
+        ChangeRow row = Records.parse(ChangeRow.parser(), ByteString.copyFrom(cursor.getValue()));
+        if (row.getLogTimesList().getLast() < logTime) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

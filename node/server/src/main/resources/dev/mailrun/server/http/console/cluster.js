@@ -118,6 +118,8 @@ function createSummary(cluster, reload) {
       createHoldButton(['v1', 'cluster'], 'the cluster', cluster.timeoutsHeld, reload),
     ),
     faults && createAlert(faults),
+    cluster.backup?.behind &&
+      createAlert(`Backups are behind. ${cluster.backup.failure ?? 'A full copy may be in progress.'}`),
     cluster.timeoutsHeld &&
       createAlert([
         'Timeouts are held: no wait for an event or a child times out. ',
