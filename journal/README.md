@@ -46,6 +46,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Write-ahead log: a torn tail or a damaged one](write-ahead-log.md)
 - [One log for all groups: records, truncation, snapshots and splits](shared-wal.md)
 - [Online backup and restore](backup.md)
+- [Continuous backups](continuous-backups.md)
 - [A restore never guesses a version](restored-versions.md)
 
 ## Replication and membership

@@ -81,7 +81,12 @@ final class ContinuousBackupScenario {
                 1 << random.nextInt(13, 18),
                 random.nextInt(2, 40),
                 random.nextInt(3, 30)));
-    checker = new BackupChecker(store, settings.limits(), this::checkCut);
+    checker =
+        new BackupChecker(
+            store,
+            settings.limits(),
+            () -> scheduler.getNowMillis() - settings.retention().toMillis(),
+            this::checkCut);
   }
 
   static Consumer<Simulation> wrap(Consumer<Simulation> script) {
@@ -122,6 +127,7 @@ final class ContinuousBackupScenario {
         "every node has trimmed its journal",
         () ->
             simulation.faults.listMembers().stream()
+                .filter(node -> node.getProcess() != null)
                 .noneMatch(
                     node -> BackupChecker.hasJournalRowBefore(node.getStore(), endMillis - 1_000)),
         Simulation.PROGRESS_TIMEOUT);

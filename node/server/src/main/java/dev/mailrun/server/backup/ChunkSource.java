@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the chunks of all partitions in one node's snapshot. Calls block and must not overlap. */
+/**
+ * Reads the chunks of all partitions in one node's snapshot. Increments come first, since their
+ * rows are in the page cache until bases displace them. Calls block and must not overlap.
+ */
 final class ChunkSource {
   static final int MIN_STATE_MACHINE_VERSION = 4;
 
@@ -79,9 +82,15 @@ final class ChunkSource {
   /**
    * Returns null after the last chunk.
    *
-   * @param mayBeginBase false leaves the remaining bases to later backups, except the first
+   * @param mayBeginBase false leaves the remaining bases to later backups
    */
   @Nullable Chunk readChunk(boolean mayBeginBase) {
+    for (; incrementIndex < partitions.size(); incrementIndex++) {
+      Chunk chunk = partitions.get(incrementIndex).readIncrementChunk();
+      if (chunk != null) {
+        return chunk;
+      }
+    }
     if (basePartition != null) {
       Chunk chunk = basePartition.readBaseChunk();
       if (chunk != null) {
@@ -89,21 +98,18 @@ final class ChunkSource {
       }
       basePartition = null;
     }
-    if (!dueBases.isEmpty() && (mayBeginBase || !hasBegunBase)) {
+    if (!dueBases.isEmpty() && mayBeginBase) {
       DueBase base = dueBases.removeFirst();
       hasBegunBase = true;
       basePartition = base.partition();
       basePartition.beginBase(base.slots());
       return Chunk.EMPTY;
     }
-    dueBases.clear();
-    for (; incrementIndex < partitions.size(); incrementIndex++) {
-      Chunk chunk = partitions.get(incrementIndex).readIncrementChunk();
-      if (chunk != null) {
-        return chunk;
-      }
-    }
     return null;
+  }
+
+  boolean hasBegunBase() {
+    return hasBegunBase;
   }
 
   /** Describes the chunks, once all have been read. */

@@ -42,6 +42,7 @@ final class NodeExport {
   private StepReply reply =
       StepReply.newBuilder().setStep(Step.STEP_EXPORT).setInProgress(true).build();
   private long nextReadNanos;
+  private long baseEndNanos;
   private int uploadCount;
   private boolean isReading;
   private boolean hasReadAll;
@@ -141,7 +142,10 @@ final class NodeExport {
       return;
     }
     nextReadNanos = environment.loop().getNanoTime();
-    boolean mayBeginBase = getElapsedNanos() < environment.settings().getBasePeriod().toNanos();
+    if (source == null || !source.hasBegunBase()) {
+      baseEndNanos = nextReadNanos + environment.settings().getBasePeriod().toNanos();
+    }
+    boolean mayBeginBase = nextReadNanos - baseEndNanos < 0;
     session.readSnapshot(
         environment.executor(), snapshot -> readChunk(snapshot, mayBeginBase), this::onRead);
   }

@@ -21,9 +21,9 @@ import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one partition's part of a backup from a snapshot: a base, which has all rows, for some
- * slots, and then an increment for the others. Rows stay as they are stored. Calls block and must
- * not overlap.
+ * Reads one partition's part of a backup from a snapshot: an increment for the slots that have a
+ * base, and then a base, which has all rows, for some slots. Rows stay as they are stored. Calls
+ * block and must not overlap.
  */
 final class PartitionExport {
   /** A restore spends a command and an entry of a set on each row, however small. */
@@ -131,6 +131,7 @@ final class PartitionExport {
     Arrays.fill(incrementWeights, start, start + range.size(), 0);
     baseScan = snapshot.scanRows(ChangeJournal.RUN_TABLES, range);
     addLayer(range.firstSlot(), range.endSlot());
+    layers.getLast().setIsBase(true);
   }
 
   /** Returns null after the last rows of the base that has begun. */
@@ -147,7 +148,7 @@ final class PartitionExport {
     return rows.getMutations().isEmpty() ? null : createChunk(rows);
   }
 
-  /** Returns null after the last changes. No base may begin after the first call. */
+  /** Returns null after the last changes. No base may begin before that. */
   @Nullable Chunk readIncrementChunk() {
     if (changedKeys.isEmpty()) {
       return collectKeys() ? Chunk.EMPTY : null;
@@ -183,8 +184,7 @@ final class PartitionExport {
   }
 
   private boolean needsIncrement(int slot) {
-    long baseSequence = baseSequences[slot - slots.firstSlot()];
-    return baseSequence != 0 && baseSequence != sequence;
+    return baseSequences[slot - slots.firstSlot()] != 0;
   }
 
   /** Returns the present value of a key, or its deletion. */

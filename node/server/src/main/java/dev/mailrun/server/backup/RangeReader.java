@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * newest metadata, however old its own chunk is. Calls block and must not overlap.
  */
 public final class RangeReader {
-  private record ChunkReference(String name, long sequence) {}
+  private record ChunkReference(String name, long sequence, boolean isBase) {}
 
   private final BackupRepository repository;
   private final PartitionCut cut;
@@ -59,7 +59,7 @@ public final class RangeReader {
             String name =
                 BackupRepository.getChunkName(
                     link.name().clusterId(), link.name().id(), link.partitionSlot(), index);
-            chunks.add(new ChunkReference(name, sequence));
+            chunks.add(new ChunkReference(name, sequence, layer.getIsBase()));
           }
         }
       }
@@ -70,11 +70,12 @@ public final class RangeReader {
     return IntStream.range(
             Math.max(layer.getFirstSlot(), range.firstSlot()),
             Math.min(layer.getEndSlot(), range.endSlot()))
-        .anyMatch(slot -> getBaseSequence(slot) <= sequence);
+        .anyMatch(slot -> isInChain(slot, sequence, layer.getIsBase()));
   }
 
-  private long getBaseSequence(int slot) {
-    return cut.getBaseSequences(slot - cut.getFirstSlot());
+  private boolean isInChain(int slot, long sequence, boolean isBase) {
+    long baseSequence = cut.getBaseSequences(slot - cut.getFirstSlot());
+    return isBase ? sequence == baseSequence : sequence > baseSequence;
   }
 
   /** Returns the next rows, of which there may be none, or null after the last. */
@@ -99,12 +100,9 @@ public final class RangeReader {
   private void readChunk(ChunkReference chunk) throws IOException {
     for (Mutation row : repository.readChunk(chunk.name()).getMutations()) {
       int slot = RunKeys.decodeSlot(row.key());
-      if (range.contains(slot) && getBaseSequence(slot) <= chunk.sequence()) {
+      if (range.contains(slot) && isInChain(slot, chunk.sequence(), chunk.isBase())) {
         ByteString key = UnsafeByteOperations.unsafeWrap(ChangeJournal.encodeChangedKey(row));
-        boolean isNewest =
-            getBaseSequence(slot) == chunk.sequence()
-                ? !incrementKeys.contains(key)
-                : incrementKeys.add(key);
+        boolean isNewest = chunk.isBase() ? !incrementKeys.contains(key) : incrementKeys.add(key);
         if (isNewest && !row.isDelete()) {
           rows.add(row);
         }

@@ -25,10 +25,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Checks each backup when it is published, and the oldest one after each deletion. Its chain must
@@ -39,18 +41,21 @@ public final class BackupChecker {
 
   private final BackupRepository repository;
   private final BackupSettings.Limits limits;
+  private final LongSupplier oldestRetainedTime;
   private final BiConsumer<StoredBackup, List<RunRow>> publicationListener;
   private final Map<Checkpoint, Set<RunRow>> rowsByCheckpoint = new HashMap<>();
-  private final Set<BackupName> checkedNames = new HashSet<>();
+  private final Set<BackupName> checkedNames = new LinkedHashSet<>();
 
   public BackupChecker(
       SimulatedObjectStore store,
       BackupSettings.Limits limits,
+      LongSupplier oldestRetainedTime,
       BiConsumer<StoredBackup, List<RunRow>> publicationListener) {
     this.repository = new BackupRepository(store.createHealthyView());
     this.limits = limits;
+    this.oldestRetainedTime = oldestRetainedTime;
     this.publicationListener = publicationListener;
-    store.setListeners(this::onWrite, this::checkOldestBackup);
+    store.setListeners(this::onWrite, this::checkPruning);
   }
 
   /** Exports the partitions of a snapshot that is restricted to {@code slotRanges}. */
@@ -88,8 +93,15 @@ public final class BackupChecker {
     }
   }
 
-  private void checkOldestBackup() {
-    listRestorable().stream().limit(1).forEach(this::checkBackup);
+  private void checkPruning() {
+    List<BackupName> names = listRestorable();
+    for (BackupName name : checkedNames) {
+      if (!names.contains(name)
+          && (names.isEmpty() || name.windowEnd() >= oldestRetainedTime.getAsLong())) {
+        throw new Violation("backup", name + " was pruned too early");
+      }
+    }
+    names.stream().limit(1).forEach(this::checkBackup);
   }
 
   private void onWrite(String objectName) {
