@@ -98,6 +98,11 @@ class SimulationTest {
   }
 
   @Test
+  void backupJournalKeepsEntriesThatASlowDiskAppliesLate() {
+    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.BACKED_UP_MOVES, 70, null));
+  }
+
+  @Test
   void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
     assertThatNoException()
         .isThrownBy(() -> Simulation.run(Scenario.FORMAT_SWEEP, 12_003_796, null));

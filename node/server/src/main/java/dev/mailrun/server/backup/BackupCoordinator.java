@@ -134,7 +134,6 @@ final class BackupCoordinator {
   }
 
   private void recordBackup(BackupName name) {
-    status.setHeadTime(name.windowStart());
     if (name.isComplete()) {
       status.setRestorableTime(name.windowStart());
     }
@@ -179,7 +178,11 @@ final class BackupCoordinator {
         },
         _ -> {
           recordBackup(name);
-          status.setMissingSlotCount(missingSlotCount);
+          status.setMissingSlotCount(missingSlotCount).clearTrimPositions();
+          // Those of the parent, which an earlier coordinator may still give another child.
+          head.manifest()
+              .getPartitionsList()
+              .forEach(part -> status.putTrimPositions(part.getFirstSlot(), part.getPosition()));
           retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
           if (!name.isComplete()) {
             dueNanos = environment.loop().getNanoTime();

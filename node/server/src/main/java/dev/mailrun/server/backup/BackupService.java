@@ -15,6 +15,7 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.peer.PeerChannel;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -208,23 +209,20 @@ public final class BackupService {
     trimTask = loop.schedule(settings.interval().toNanos(), this::trimJournal);
   }
 
-  /** An entry may be applied some time after its stamp, so one interval is kept as a margin. */
   private void trimJournal() {
     long intervalMillis = settings.interval().toMillis();
     int maxIntervals = isDiskNearlyFull ? FULL_DISK_JOURNAL_INTERVALS : JOURNAL_INTERVALS;
     ClusterClock.Interval time = member.getClock().getInterval();
-    long logTime =
-        Math.max(
-            status.getHeadTime() - intervalMillis,
-            time == null ? 0 : time.earliest() - maxIntervals * intervalMillis);
-    trimRows(node.storage(), logTime);
+    long logTime = time == null ? 0 : time.earliest() - maxIntervals * intervalMillis;
+    trimRows(node.storage(), status.getTrimPositionsMap(), logTime);
   }
 
-  /** Deletes batches until no row is left that ends before {@code logTime}. */
-  private void trimRows(NodeEnvironment.Storage storage, long logTime) {
+  /** Deletes batches until no obsolete row is left. */
+  private void trimRows(
+      NodeEnvironment.Storage storage, Map<Integer, Long> positions, long logTime) {
     executeOffLoop(
         storage.searcher(),
-        () -> ChangeReader.trimRows(storage.store(), logTime, TRIM_BATCH_SIZE),
+        () -> ChangeReader.trimRows(storage.store(), positions, logTime, TRIM_BATCH_SIZE),
         deletions -> {
           if (deletions.getMutations().isEmpty()) {
             scheduleTrim();
@@ -235,7 +233,7 @@ public final class BackupService {
               .execute(
                   () -> {
                     storage.store().write(deletions);
-                    loop.execute(() -> trimRows(storage, logTime));
+                    loop.execute(() -> trimRows(storage, positions, logTime));
                   });
         });
   }

@@ -15,7 +15,9 @@ import dev.mailrun.server.partition.format.ChangeRow;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Reads a partition's {@link ChangeJournal} from the position of an earlier backup on. */
@@ -112,16 +114,27 @@ final class ChangeReader {
     return Byte.toUnsignedInt(changedKey[1]) << Byte.SIZE | Byte.toUnsignedInt(changedKey[2]);
   }
 
-  /** Returns deletions of up to {@code maxRowCount} rows that end before {@code logTime}. */
-  static WriteBatch trimRows(KeyValueReader store, long logTime, int maxRowCount) {
+  /**
+   * Returns deletions of up to {@code maxRowCount} rows that end before {@code logTime}, or by the
+   * position of their partition in {@code positionsByFirstSlot}.
+   */
+  static WriteBatch trimRows(
+      KeyValueReader store,
+      Map<Integer, Long> positionsByFirstSlot,
+      long logTime,
+      int maxRowCount) {
+    var positions = new TreeMap<>(positionsByFirstSlot);
     var deletions = new WriteBatch();
     visitRows(
         store,
         SlotRange.ALL,
         0,
-        (key, _, row) -> {
+        (key, firstSlot, row) -> {
+          Map.Entry<Integer, Long> backedUp = positions.floorEntry(firstSlot);
           boolean isObsolete =
-              row.getLogTimesList().getLast() < logTime
+              (row.getLogTimesList().getLast() < logTime
+                      || (backedUp != null
+                          && row.getPositionsList().getLast() <= backedUp.getValue()))
                   && deletions.getMutations().size() < maxRowCount;
           if (isObsolete) {
             deletions.delete(Table.BACKUP_CHANGES, key);

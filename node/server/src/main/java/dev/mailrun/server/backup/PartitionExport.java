@@ -40,6 +40,7 @@ final class PartitionExport {
   private final KeyValueReader snapshot;
   private final SlotRange slots;
   private final ByteString metadata;
+  private final StoredPartition stored;
   private final long sequence;
   private final BackupSettings.Limits limits;
   private final List<Layer.Builder> layers = new ArrayList<>();
@@ -65,6 +66,7 @@ final class PartitionExport {
     this.snapshot = snapshot;
     this.slots = slots;
     this.metadata = metadata;
+    this.stored = new StoredPartition(slots, metadata);
     this.sequence = sequence;
     this.limits = limits;
     baseSequences = new long[slots.size()];
@@ -81,7 +83,7 @@ final class PartitionExport {
   void continueChain(PartitionCut previous) {
     changes =
         new ChangeReader(slots, new StoredPartition(getSlots(previous), previous.getMetadata()));
-    BitSet covered = changes.findCoveredSlots(snapshot, new StoredPartition(slots, metadata));
+    BitSet covered = changes.findCoveredSlots(snapshot, stored);
     for (int slot = slots.firstSlot(); slot < slots.endSlot(); slot++) {
       int offset = slot - slots.firstSlot();
       int previousOffset = slot - previous.getFirstSlot();
@@ -223,6 +225,7 @@ final class PartitionExport {
             .setFirstSlot(slots.firstSlot())
             .setEndSlot(slots.endSlot())
             .setMetadata(metadata)
+            .setPosition(stored.getPosition())
             .setUnchainedSlotCount(unchainedSlotCount);
     Arrays.stream(baseSequences).forEach(cut::addBaseSequences);
     Arrays.stream(baseWeights).forEach(cut::addBaseWeights);

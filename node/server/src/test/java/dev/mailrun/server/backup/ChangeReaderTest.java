@@ -14,6 +14,7 @@ import dev.mailrun.server.partition.StoredPartition;
 import dev.mailrun.server.partition.format.ChangeRow;
 import dev.mailrun.server.partition.format.DependencyMetadata;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -75,13 +76,14 @@ final class ChangeReaderTest {
   }
 
   @Test
-  void trimmingKeepsTheRowsFromItsTimeOn() {
+  void trimmingKeepsTheRowsAfterItsTimeAndPosition() {
     putRow(SLOTS, 1, 3);
     putRow(SLOTS, 3, 5);
     putRow(SLOTS, 5, 7);
 
-    assertThat(ChangeReader.trimRows(store, 70, 1).getMutations()).hasSize(1);
-    store.write(ChangeReader.trimRows(store, 70, 10));
+    assertThat(ChangeReader.trimRows(store, Map.of(), 70, 1).getMutations()).hasSize(1);
+    assertThat(ChangeReader.trimRows(store, Map.of(), 70, 10).getMutations()).hasSize(2);
+    store.write(ChangeReader.trimRows(store, Map.of(0, 6L, 4, 9L), 0, 10));
 
     assertThat(listCoveredSlots(SLOTS, createState(4, 40), 7)).isEmpty();
     assertThat(listCoveredSlots(SLOTS, createState(5, 50), 7)).hasSize(4);
