@@ -76,15 +76,13 @@ already record for forks. The first 96 seeds all passed, so I planted bugs, with
 | The snapshot does not wait for a checkpoint | 11 |
 | One journal row for a whole partition | 2 |
 | Deliveries are not blocked | 1 |
-| Pruning ignores the chain | 1; PRUNE after a check that retained backups stay listed was added |
-| Gaps are not detected | 0 with forced recoveries; GAPS in `backed-up-gaps`, which was added for it |
+| Pruning ignores the chain | 1; 12 after a check that retained backups stay listed was added |
+| Gaps are not detected | 0 with forced recoveries; 11 in `backed-up-gaps`, which was added for it |
 
 ## Measurements
 
 [The manual](../docs/backup.md#speed) has the rates. They are of fddd289a, on a machine with a load average above 80. The backup ran at its rate limit, at 8.5 ms of CPU for each MB, so about one
 core at low priority. The restore takes 31 ms for each MB, since each row is a command.
-
-LIVE
 
 Not measured: a cold disk, where a narrow range of slots reads the record log in small pieces and an increment has one read in flight; a remote S3, where a long chain costs a range up to 1,440 sequential
 requests; more than three real nodes. At Zefra's peak rate, I estimate 85 MB of heap for a day's chain on a restoring node.
