@@ -56,6 +56,9 @@ of an outbox again, as it does for clients, and so stored an event that had been
 | An event that a closed run lacks stays queued | 14 of the 35 that ran: a lost event |
 | A subscription waits for buffered events; an event in doubt outlasts its timeout | None. Each got a unit test |
 
+One of 750 later seeds found an event out of order. Its only subscriber had closed behind an isolated node, so it stayed buffered while another run subscribed, got later events
+and left. That run subscribed again, and got it. The key now records which events a subscriber has overtaken, and makes dead letters of them.
+
 A black-box test with a retention of 4 s found two more. A reference ID expired while its event was still queued, so the retry was refused; it is now renewed.
 And a subscriber that still had an expired ID took another event under it for a duplicate; that is now a dead letter.
 

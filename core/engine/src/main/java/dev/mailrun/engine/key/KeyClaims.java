@@ -110,7 +110,7 @@ final class KeyClaims {
         KeyRecords.raiseFence(key, claim.getDeliveryStamp());
         return TOO_MANY_SUBSCRIBERS;
       }
-      boolean getsBuffered = subscriberCount == 0 && state.getBufferedEnd() > state.getFirstEvent();
+      boolean getsBuffered = subscriberCount == 0 && state.getBufferedEnd() > getBufferStart(state);
       if (getsBuffered && state.getBucketsCount() > 0) {
         // A subscriber that is leaving may have stored them.
         return DELIVERY_PENDING;
@@ -122,6 +122,9 @@ final class KeyClaims {
       }
       KeyReceiver.Builder added = createFirstReceiver(state, claim);
       receiver = (getsBuffered ? added : added.setPosition(added.getStart())).build();
+      if (!getsBuffered) {
+        state.setOvertakenEnd(state.getEndEvent());
+      }
       receivers.put(claim.getMember(), receiver);
       Subscribers.storeBucket(key, bucket, receivers);
       if (subscriberCount == 0) {
@@ -135,8 +138,12 @@ final class KeyClaims {
   private static KeyReceiver.Builder createFirstReceiver(KeyRecord.Builder state, ClaimKey claim) {
     return KeyReceiver.newBuilder()
         .setMember(claim.getMember())
-        .setPosition(state.getFirstEvent())
+        .setPosition(getBufferStart(state))
         .setStart(state.getEndEvent());
+  }
+
+  private static long getBufferStart(KeyRecord.Builder state) {
+    return Math.max(state.getFirstEvent(), state.getOvertakenEnd());
   }
 
   private static CommandResult referToHolder(Run key) {

@@ -100,6 +100,7 @@ public final class KeyQueue {
       if (!first.getIsResolved()) {
         if (first.getBuffer()
             && keepsBuffered
+            && state.getFirstEvent() >= state.getOvertakenEnd()
             && (now < first.getExpiresAt() || context.policy().getTimeoutsHeld())) {
           state.setQueueDueAt(first.getExpiresAt());
           return;

@@ -101,6 +101,25 @@ class SubscriptionTest extends KeyTestBase {
   }
 
   @Test
+  void overtakenEventIsNotBufferedForARunThatSubscribesAgain() {
+    TestRun unreachable = startMember("unreachable", KEY_OPERATION_SUBSCRIBE);
+    send("a", true);
+    unreachable.terminate();
+    begin(run, KEY_OPERATION_SUBSCRIBE);
+    step(run);
+    send("b", true);
+    begin(run, KEY_OPERATION_RELEASE);
+    step(run);
+    serveKey();
+    finish(run);
+
+    perform(run, KEY_OPERATION_SUBSCRIBE);
+
+    assertThat(listReferenceIds(run)).containsExactly("b");
+    assertThat(listDeadLetters()).containsExactly("a");
+  }
+
+  @Test
   void eventWhoseSubscribersHaveClosedIsBufferedOrADeadLetter() {
     perform(run, KEY_OPERATION_SUBSCRIBE);
     send("a", false);

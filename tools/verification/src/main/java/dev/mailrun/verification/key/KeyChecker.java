@@ -134,7 +134,9 @@ public final class KeyChecker {
           && !Results.isRetryable(result)) {
         require(
             result.getCode() == RESULT_CODE_DUPLICATE
-                && (earlier.result.getSequence() == 0 || result.getSequence() != 0),
+                && (earlier.result.getSequence() == 0
+                    || result.getSequence() != 0
+                    || isClaiming(earlier.result.getKey().getRunId(), attempt)),
             Rule.DUPLICATES,
             event,
             "was answered",
@@ -143,6 +145,17 @@ public final class KeyChecker {
             result);
       }
     }
+  }
+
+  /** Until its claim returns, a run may have an event that the key still reports as queued. */
+  private boolean isClaiming(String runId, Attempt attempt) {
+    return history.hasEarlierCalls
+        || history.tenures.values().stream()
+            .anyMatch(
+                tenure ->
+                    tenure.runId.equals(runId)
+                        && tenure.calledAt < attempt.answeredAt
+                        && Math.min(tenure.joinedAt, tenure.refusedAt) > attempt.calledAt);
   }
 
   private void checkTenure(Tenure tenure) {
