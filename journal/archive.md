@@ -133,3 +133,4 @@ I deleted five eighths of 30M index rows, with a flush every 150 ms, on two core
 - The simulator's `archive` scenario failed in 4 of 8 seeds without the staging log, in 4 of 8 without the sync of a file, and in 8 of 8 with a horizon 500 ms early.
 - One node of each earlier release stored 1,400 to 6,300 closed runs and was killed. After the upgrade and another kill, the sweep had ended, and the listings were the same as at the first start.
   The runs of 0.3.0 also passed its own `bench --verify-only`.
+- Two of three nodes of 0.3.0 were upgraded, and one was rolled back after a load. They had no archive until the third was upgraded, and all checks passed.

@@ -39,6 +39,7 @@ class SimulationTest {
     runSeeds(_ -> Scenario.ADDED_CATCH, 5);
     runSeeds(_ -> Scenario.PURGED_RECEIVER, 12);
     runSeeds(_ -> Scenario.RUN_SENDS, 12);
+    runSeeds(_ -> Scenario.ARCHIVE, 12);
     runSeeds(_ -> Scenario.REPLIES, 24);
     runSeeds(_ -> Scenario.EVENT_DEADLINES, 12);
     runSeeds(_ -> Scenario.CHILD_POLICIES, 12);
