@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class NodeLoops implements AutoCloseable {
   private static final int CORES_PER_IO_LOOP = 4;
 
-  /** The sockets of a saturated node loop need fewer, and each loop has its own frame buffers. */
-  private static final int MAX_IO_LOOPS = 4;
-
   /** HTTP and TLS take about half of a node's CPU for a webhook. */
   private static final int CORES_PER_HTTP_LOOP = 2;
 
@@ -53,7 +50,9 @@ final class NodeLoops implements AutoCloseable {
   }
 
   private static int countIoLoops(int coreCount) {
-    return coreCount == 1 ? 0 : Math.min(Math.ceilDiv(coreCount, CORES_PER_IO_LOOP), MAX_IO_LOOPS);
+    return coreCount == 1
+        ? 0
+        : Math.min(Math.ceilDiv(coreCount, CORES_PER_IO_LOOP), NettyNetwork.getMaxNetworkCount());
   }
 
   NettyEventLoop getNodeLoop() {

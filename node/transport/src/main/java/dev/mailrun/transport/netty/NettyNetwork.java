@@ -52,6 +52,8 @@ public final class NettyNetwork implements Network {
   /** For accepted connections. The JVM's default limit of direct memory is the size of the heap. */
   private static final long UNSENT_FRAME_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  private static final long MIN_LIMIT_BYTES = 2L * Limits.MAX_FRAME_BYTES;
+
   private static final int MAX_RESOLVER_THREADS = 64;
 
   /** A client's first requests may open a connection to every node of the largest cluster. */
@@ -128,8 +130,13 @@ public final class NettyNetwork implements Network {
     this.handshakeLimiter = new HandshakeLimiter(loop);
   }
 
+  /** Returns how many networks can divide the memory limits without exceeding them. */
+  public static int getMaxNetworkCount() {
+    return Math.clamp(INCOMPLETE_FRAME_LIMIT_BYTES / MIN_LIMIT_BYTES, 1, Integer.MAX_VALUE);
+  }
+
   private static long divideLimit(long limitBytes, int networkCount) {
-    return Math.max(limitBytes / networkCount, 2L * Limits.MAX_FRAME_BYTES);
+    return Math.max(limitBytes / networkCount, MIN_LIMIT_BYTES);
   }
 
   static Executor createResolver() {
