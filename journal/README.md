@@ -131,6 +131,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Independent check of deploys, upgrades and operator commands](operator-check.md)
 - [Planted bugs](planted-bugs.md)
 - [Review of the tests that changed in 0.4.0](review-of-0.4.0-tests.md)
+- [Review of the archive, continuous backups and changed tests](review-of-archive-and-tests.md)
 - [Review of the tests that changed with the fixes](review-of-changed-tests.md)
 - [Review of changed tests and of versions 1 and 2, up to 4de6d4b8](review-of-tests-and-versions.md)
 - [The deterministic simulator](simulator.md)
