@@ -86,3 +86,9 @@ core at low priority. The restore takes 31 ms for each MB, since each row is a c
 
 Not measured: a cold disk, where a narrow range of slots reads the record log in small pieces and an increment has one read in flight; a remote S3, where a long chain costs a range up to 1,440 sequential
 requests; more than three real nodes. At Zefra's peak rate, I estimate 85 MB of heap for a day's chain on a restoring node.
+
+## Pruning by age, not by time
+
+A review found that pruning compared cluster times. After most clocks had jumped beyond the retention, one backup pruned all earlier ones, and was itself
+refused by a cluster with right clocks. After the correction, that backup stopped all pruning until its date. Both cases are in `BackupRepositoryTest`, and failed.
+A backup's age is now the sum of the gaps after it, each between 0 and two intervals. Counting backups instead would have changed the retention with the interval.

@@ -173,7 +173,7 @@ A handler saw an event and then a timeout for the same wait.
 
 `storm` seed 5556 then lost a send in the same way, but its answer had gone to the restored node's own HTTP server. No reachable holder had a later mark,
 which is the documented assumption, and only a second fsync in each commit (`witness-dir`) closes it. The fault now waits for an answer to an SDK client
-when it restores the volume. The state file still loses its last writes, and the other faults still follow any answer.
+when it restores the volume of a node without a witness directory. The state file still loses its last writes, and the other faults still follow any answer.
 
 ### State files from another branch
 

@@ -198,10 +198,12 @@ final class BackupCoordinator {
       return;
     }
     isPruning = true;
-    long oldestTime = newest.windowEnd() - environment.settings().retention().toMillis();
     environment.execute(
         () -> {
-          repository.pruneBackups(newest.clusterId(), oldestTime);
+          repository.pruneBackups(
+              newest.clusterId(),
+              environment.settings().retention(),
+              environment.settings().interval());
           return "";
         },
         this::endPruning,

@@ -12,6 +12,7 @@ import dev.mailrun.server.backup.format.Manifest;
 import dev.mailrun.server.objectstore.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -114,24 +115,29 @@ public final class BackupRepository {
   }
 
   /**
-   * Deletes what neither the newest manifest, the newest complete one nor those from {@code
-   * oldestTime} on need. A later backup needs nothing older than its parent does, so backups may be
+   * Deletes what neither the newest manifest, the newest complete one nor those within {@code
+   * retention} need. A later backup needs nothing older than its parent does, so backups may be
    * written meanwhile. Manifests go first and in order, so a listed backup has all its objects.
+   *
+   * <p>A backup's age is the sum of the times between its successors, each at most two intervals.
+   * So neither wrong clocks, their correction nor an outage expires a backup or keeps it for long.
    */
-  void pruneBackups(String clusterId, long oldestTime) throws IOException {
+  void pruneBackups(String clusterId, Duration retention, Duration interval) throws IOException {
     List<BackupName> names = listManifests(clusterId);
     long firstNeeded = Long.MAX_VALUE;
     boolean hasComplete = false;
+    if (names.isEmpty()) {
+      return;
+    }
+    long ageMillis = 0;
+    long successorTime = names.getLast().windowEnd();
     for (BackupName name : names.reversed()) {
-      if (firstNeeded == Long.MAX_VALUE
-          || name.windowEnd() >= oldestTime
-          || (name.isComplete() && !hasComplete)) {
+      ageMillis += Math.clamp(successorTime - name.windowEnd(), 0, 2 * interval.toMillis());
+      successorTime = name.windowEnd();
+      if (ageMillis <= retention.toMillis() || (name.isComplete() && !hasComplete)) {
         firstNeeded = Math.min(firstNeeded, name.firstSequence());
       }
       hasComplete |= name.isComplete();
-    }
-    if (names.isEmpty()) {
-      return;
     }
     for (BackupName name : names) {
       if (name.getSequence() < firstNeeded) {

@@ -9,6 +9,7 @@ import dev.mailrun.server.objectstore.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class BackupRepositoryTest {
   private static final String CLUSTER_ID = "first";
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   @TempDir private Path directory;
   private BackupRepository repository;
@@ -33,7 +35,7 @@ final class BackupRepositoryTest {
       writeBackup(CLUSTER_ID, index + 1, firstSequences[index], true);
     }
 
-    repository.pruneBackups(CLUSTER_ID, 5_000);
+    repository.pruneBackups(CLUSTER_ID, INTERVAL, INTERVAL);
 
     assertThat(listSequences()).containsExactly(3L, 4L, 5L, 6L, 1L);
     assertThat(directory.resolve("data/" + CLUSTER_ID).toFile().list()).hasSize(4);
@@ -46,7 +48,7 @@ final class BackupRepositoryTest {
     writeBackup(CLUSTER_ID, 3, 2, true);
     writeBackup(CLUSTER_ID, 4, 4, false);
 
-    repository.pruneBackups(CLUSTER_ID, Long.MAX_VALUE);
+    repository.pruneBackups(CLUSTER_ID, Duration.ZERO, INTERVAL);
 
     assertThat(listSequences()).containsExactly(2L, 3L);
     assertThat(repository.listManifests(CLUSTER_ID)).hasSize(3);
@@ -58,7 +60,7 @@ final class BackupRepositoryTest {
     writeBackup(CLUSTER_ID, 2, 1, true);
     writeBackup(CLUSTER_ID, 3, 2, true);
 
-    repository.pruneBackups(CLUSTER_ID, 3_000);
+    repository.pruneBackups(CLUSTER_ID, Duration.ZERO, INTERVAL);
 
     assertThat(listSequences()).containsExactly(3L);
     assertThat(repository.listManifests(CLUSTER_ID)).hasSize(2);
@@ -84,6 +86,34 @@ final class BackupRepositoryTest {
     repository.checkMarker(CLUSTER_ID, backupId);
     assertThatThrownBy(() -> other.checkMarker(CLUSTER_ID, backupId))
         .hasMessageContaining("lacks the objects of the coordinating node");
+  }
+
+  private void writeAndPrune(long sequence, long firstSequence, long time) throws IOException {
+    String id = BackupName.createId(sequence, -sequence);
+    repository.writeMarker(CLUSTER_ID, id);
+    repository.writeManifest(
+        new BackupName(CLUSTER_ID, id, time, time, firstSequence, true),
+        Manifest.getDefaultInstance());
+    repository.pruneBackups(CLUSTER_ID, Duration.ofSeconds(10), INTERVAL);
+  }
+
+  @Test
+  void forwardJumpOfClusterTimeKeepsTheLastBackupBeforeIt() throws IOException {
+    writeAndPrune(1, 1, 1_000);
+    writeAndPrune(2, 1, 2_000);
+    writeAndPrune(3, 2, 1_000_000);
+
+    assertThat(listSequences()).contains(2L);
+  }
+
+  @Test
+  void pruningResumesAfterATimeCorrection() throws IOException {
+    writeAndPrune(1, 1, 1_000_000);
+    for (int sequence = 2; sequence <= 40; sequence++) {
+      writeAndPrune(sequence, sequence, sequence * 1_000L);
+    }
+
+    assertThat(listSequences()).hasSizeLessThanOrEqualTo(12);
   }
 
   private void writeBackup(String clusterId, long sequence, long firstSequence, boolean isComplete)

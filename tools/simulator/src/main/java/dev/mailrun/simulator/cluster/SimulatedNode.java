@@ -195,6 +195,10 @@ public final class SimulatedNode {
     corruptionExpected = true;
   }
 
+  public boolean hasWitnessDirectory() {
+    return witnessDisk != null;
+  }
+
   /** Makes later processes run with a witness directory. */
   public void addWitnessDirectory() {
     witnessDisk = new MemoryDisk();

@@ -182,7 +182,7 @@ public final class FaultSchedule {
     // its last marks with the power, and an HTTP sender holds none.
     scheduler.schedule(
         DURATIONS.get(1).draw(random),
-        kind == FaultKind.RESTORED_VOLUME
+        kind == FaultKind.RESTORED_VOLUME && !sharedNode.hasWitnessDirectory()
             ? () -> clients.onNextSdkAcceptance(switchOver)
             : () -> clients.onNextAcceptance(_ -> switchOver.run()));
   }
