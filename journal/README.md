@@ -122,6 +122,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 
 - [Independent check of the fault handling of 0.4.0](check-of-0.4.0-faults.md)
 - [Check of the values of 0.4.0](check-of-0.4.0-values.md)
+- [Independent check of keys, the archive and continuous backups](check-of-keys-and-storage.md)
 - [Tests of the cluster faults of 0.1.0](cluster-fault-audit.md)
 - [An independent check of the core under faults](core-check.md)
 - [Fault tests on real processes](fault-tests.md)
