@@ -72,9 +72,32 @@ ran for 78% of the time, and their profile was:
 
 So a4355812 validates commands on the I/O loop, and 454b549f builds a task's history in the job.
 
+## The result
+
+Commit 4d6818d6, which also has the archive of closed runs, with 35 s of warm-up and 12 s measured:
+
+| Cores of a node | Workload | Sends/s | Server µs a send |
+|---|---|---|---|
+| Two, with `--cores 1` | `long` | 36,300; 38,400; 36,700 | 124; 109; 119 |
+| Two | `long` | **38,600; 41,800; 41,700** | 126; 110; 115 |
+| Eight | `long` | 57,000; 62,300; 60,400, with some refusals and handlers 40 s behind | 174; 163; 170 |
+| Eight | `short` | 77,800, one run | 153 |
+
+Two cores gained 6 to 14% in every pair. **Eight cores gave 1.5 times the rate of two, and less than the earlier build's
+78,500 and 92,100.** I did not find out why. The workers and the generator took 7.2 of their eight cores in `long`, and up to twice
+their earlier CPU a send. The store, read and scan threads took 60 µs instead of 24. None of those changed with the last two
+steps, but the archive came in between, and so did another VM. So the own gains of a4355812 and 454b549f are not measured.
+A run with 36 partitions, which would give a turn 12 jobs instead of four, did not finish in its time.
+
+In a surge of 150,000 `short` sends/s for 8 of 12 s, on two cores, one loop acknowledged 31,000 a second with a p99 of 586 ms, and several
+29,200 with 379 ms. Refusals had a p99 of 88 and 83 ms. That is one pair.
+
+To go further, the node loop must stop waiting for its jobs, and dispatch must be divided among threads. The store's single thread is next.
+
 ## Costs
 
-These ran on a machine that other work overloaded, so only CPU times and large differences mean anything.
+These ran on a machine that other work overloaded, so only CPU times and large differences mean anything. Surges there gave
+an ack p50 of 0.2 to 2 s with either design, and a worse one with several loops in two of three comparisons.
 
 | Subject | One loop | Several |
 |---|---|---|
