@@ -28,7 +28,8 @@ import java.util.random.RandomGenerator;
 
 /** Scenarios of a {@link KeyWorkload}. In each, the messages of outboxes are also repeated late. */
 final class KeyScenarios {
-  private static final Duration SHORT_RETENTION = Duration.ofSeconds(20);
+  /** The audit reads every run, and nodes that admit 4 commands need over 20 s for the load. */
+  private static final Duration SHORT_RETENTION = Duration.ofSeconds(40);
 
   private final Simulation simulation;
   private final SplittableRandom random;
