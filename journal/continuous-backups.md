@@ -84,6 +84,16 @@ already record for forks. The first 96 seeds all passed, so I planted bugs, with
 [The manual](../docs/backup.md#speed) has the rates. They are of fddd289a, on a machine with a load average above 80. The backup ran at its rate limit, at 8.5 ms of CPU for each MB, so about one
 core at low priority. The restore takes 31 ms for each MB, since each row is a command.
 
+**The cost to live sends is not settled.** One node on two cores took 2,000 `long` sends/s for 40 s, with 30,000 live runs. With backups on, the first copy and two increments fell into that time, about 570 MB in all. The machine's
+load average was about 60, and I had no idle one. The runs alternated, at 0fa612c8, and had no wrong answer.
+
+| Backups | Ack p50 | Ack p99 | Server CPU for a send | Of that, backup threads |
+|---|---|---|---|---|
+| Off | 7.3, 6.9 ms | 32, 50 ms | 282, 293 µs | |
+| On | 7.0, 6.6 ms | 182, 21 ms | 384, 373 µs | 73, 72 µs |
+
+The 182 ms come from the first four seconds, in which the first copy may have run; the other run shows no such effect. In an earlier run with mostly increments, the backup threads took 19 µs a send.
+
 Not measured: a cold disk, where a narrow range of slots reads the record log in small pieces and an increment has one read in flight; a remote S3, where a long chain costs a range up to 1,440 sequential
 requests; more than three real nodes. At Zefra's peak rate, I estimate 85 MB of heap for a day's chain on a restoring node.
 
