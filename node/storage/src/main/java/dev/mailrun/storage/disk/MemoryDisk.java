@@ -47,7 +47,6 @@ public final class MemoryDisk implements Disk {
   private boolean syncsFail;
   private boolean missesCache;
   private int processGeneration;
-  private long evictedBytes;
 
   public MemoryDisk() {
     directories.put("", new Directory());
@@ -88,11 +87,6 @@ public final class MemoryDisk implements Disk {
   /** Fails the writes that would grow the files beyond {@code capacityBytes} in total. */
   public synchronized void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
-  }
-
-  /** Returns the total size of the ranges that were evicted from the page cache. */
-  public synchronized long getEvictedBytes() {
-    return evictedBytes;
   }
 
   /** Corrupts one bit, 0 to 7, of the byte at {@code offset}. */
@@ -367,13 +361,6 @@ public final class MemoryDisk implements Disk {
         file.write(Math.toIntExact(offset), buffer);
         lastTimestamp++;
         file.setTimes(new FileTimes(lastTimestamp, lastTimestamp));
-      }
-    }
-
-    @Override
-    public void evictPages(long offset, int sizeBytes) {
-      synchronized (MemoryDisk.this) {
-        evictedBytes += sizeBytes;
       }
     }
 

@@ -33,8 +33,7 @@ final class RecordAppender {
 
   private int bufferOffset;
   private int bufferedBytes;
-  private int unsyncedBytes;
-  private boolean evictsPages;
+  private boolean hasUnsyncedBytes;
   private @Nullable RecordSegment segment;
 
   /** Continues {@code segment}, unless it is null. */
@@ -74,22 +73,13 @@ final class RecordAppender {
     return entry;
   }
 
-  /** Selects whether each later sync removes the records that it covers from the page cache. */
-  void setEvictsPages(boolean evictsPages) {
-    this.evictsPages = evictsPages;
-  }
-
   /** Makes the appended records durable, and reports the new extent to the manifest. */
   void syncRecords() {
-    if (segment != null && unsyncedBytes > 0) {
+    if (segment != null && hasUnsyncedBytes) {
       writeBuffer(segment);
       segment.file.handle.sync();
       manifest.markChanged(segment);
-      if (evictsPages) {
-        segment.file.handle.evictPages(
-            (long) bufferOffset + bufferedBytes - unsyncedBytes, unsyncedBytes);
-      }
-      unsyncedBytes = 0;
+      hasUnsyncedBytes = false;
     }
   }
 
@@ -104,7 +94,7 @@ final class RecordAppender {
   }
 
   private void appendBytes(RecordSegment target, byte[] bytes, int firstIndex, int length) {
-    unsyncedBytes += length;
+    hasUnsyncedBytes = true;
     for (int offset = 0; offset < length; ) {
       if (bufferedBytes == buffer.capacity()) {
         writeBuffer(target);

@@ -26,7 +26,6 @@ final class RecordLog implements AutoCloseable {
   final RecordIndex index;
   final IndexKeyCodec keyCodec;
   private final StateStore ordered;
-  private final PageCachePolicy cachePolicy;
   private final RecordAppender hotAppender;
 
   /** Items, and runs that outlive a segment, rarely change. Apart, they need little cleaning. */
@@ -54,9 +53,7 @@ final class RecordLog implements AutoCloseable {
   private WriteBatch orderedBatch = new WriteBatch();
 
   /** Recovers the log that {@code ordered} describes, all of whose writes must be durable. */
-  RecordLog(StateStore ordered, Disk disk, RecordLogSettings settings, RandomGenerator random) {
-    int segmentBytes = settings.segmentBytes();
-    cachePolicy = new PageCachePolicy(settings);
+  RecordLog(StateStore ordered, Disk disk, int segmentBytes, RandomGenerator random) {
     this.ordered = ordered;
     keyCodec = new IndexKeyCodec(ordered);
     manifest = new RecordManifest(ordered, disk, random);
@@ -76,15 +73,6 @@ final class RecordLog implements AutoCloseable {
     }
   }
 
-  /**
-   * States whether this node is likely to read the records that follow, which no cleaned one is.
-   */
-  void setLocallyRead(boolean isLocallyRead) {
-    boolean evictsPages = !isLocallyRead && cachePolicy.isEvictionDue();
-    hotAppender.setEvictsPages(evictsPages);
-    coldAppender.setEvictsPages(evictsPages);
-  }
-
   /** Returns the mutations that the next commit gives to the ordered store. */
   WriteBatch getOrderedBatch() {
     return orderedBatch;
@@ -97,7 +85,6 @@ final class RecordLog implements AutoCloseable {
   void putRecord(@Nullable RecordEntry previous, Mutation put, long listingKey, long dueKey) {
     if (previous != null) {
       manifest.markObsolete(previous);
-      cachePolicy.recordReplacement(manifest.getNextSegmentId() - previous.segmentId());
     }
     RecordAppender target = put.table() == Table.RUNS ? hotAppender : coldAppender;
     addEntry(target.appendRecord(put, listingKey, dueKey));

@@ -9,23 +9,12 @@ import java.util.Objects;
  * @param maxSegmentCount limits the file descriptors, of which a segment takes two
  * @param maxIndexBytes the memory of the index, outside the heap
  * @param minItemBytes the size from which a value of OVERFLOW or PAYLOADS is worth an index entry
- * @param pageCacheBytes how much of the log's end the page cache is expected to hold
  */
 public record RecordLogSettings(
-    int segmentBytes,
-    int maxSegmentCount,
-    long maxIndexBytes,
-    int minItemBytes,
-    long pageCacheBytes) {
+    int segmentBytes, int maxSegmentCount, long maxIndexBytes, int minItemBytes) {
 
   public RecordLogSettings {
     Objects.checkIndex(segmentBytes, RecordEntry.MAX_OFFSET);
-  }
-
-  /** Creates the settings of a log that fits the page cache. */
-  public RecordLogSettings(
-      int segmentBytes, int maxSegmentCount, long maxIndexBytes, int minItemBytes) {
-    this(segmentBytes, maxSegmentCount, maxIndexBytes, minItemBytes, Long.MAX_VALUE);
   }
 
   /** Returns the part of the index's memory that is left by buckets and unused capacity. */

@@ -1,6 +1,5 @@
 package dev.mailrun.storage.recordlog;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
@@ -9,7 +8,6 @@ import dev.mailrun.storage.StoreSettings;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.storage.rocksdb.RocksStateStore;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -96,7 +94,7 @@ public class RecordLogStore implements StateStore {
     this.ordered = ordered;
     this.settings = settings;
 
-    log = new RecordLog(ordered, disk, settings, random);
+    log = new RecordLog(ordered, disk, settings.segmentBytes(), random);
     files = log.manifest.files;
     router = new BatchRouter(log, ordered, this, settings);
     cleaner = new RecordCleaner(log, settings);
@@ -114,9 +112,7 @@ public class RecordLogStore implements StateStore {
             SEGMENT_BYTES,
             settings.maxOpenFiles() / 4,
             settings.recordIndexBytes(),
-            MIN_ITEM_BYTES,
-            // The write-ahead log and RocksDB write about as many bytes as this log.
-            estimatePageCacheBytes(settings) / 2);
+            MIN_ITEM_BYTES);
 
     try {
       var disk = new FileSystemDisk(directory);
@@ -128,23 +124,12 @@ public class RecordLogStore implements StateStore {
     }
   }
 
-  /** Returns the memory of the machine or container that the heap and the store leave. */
-  private static long estimatePageCacheBytes(StoreSettings settings) {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-        - Runtime.getRuntime().maxMemory()
-        - settings.recordIndexBytes()
-        - settings.blockCacheBytes()
-        - 2 * settings.memtableBytes();
-  }
-
   @Override
   public void write(WriteBatch batch) {
     runExclusively(
         () -> {
-          log.setLocallyRead(!batch.isFromLeader());
           router.routeBatch(batch);
           log.commitChanges();
-          log.setLocallyRead(false);
           unflushedBytes.addAndGet(batch.getSizeBytes());
           cleaningBudgetBytes += CLEANING_RATIO * batch.getSizeBytes();
           if (cleaningBudgetBytes >= getCleaningStepBytes()) {

@@ -33,8 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordLogStoreTest extends StateStoreContract {
   private static final int SEGMENT_BYTES = 2048;
@@ -128,29 +126,6 @@ class RecordLogStoreTest extends StateStoreContract {
       }
     }
     assertThat(reportedCount).isGreaterThan(200);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"10, false", "300, true"})
-  void followersRecordsLeaveThePageCacheOnlyIfActiveRunsExceedIt(int runCount, boolean isEvicted) {
-    StateStore store =
-        openStore(
-            new RecordLogSettings(
-                SEGMENT_BYTES, Integer.MAX_VALUE, Long.MAX_VALUE, 100, 8 * SEGMENT_BYTES));
-    for (int index = 0; index < 3_000; index++) {
-      putRun(store, index % runCount, index);
-    }
-    long evictedBytes = disk.getEvictedBytes();
-
-    // A small batch is not followed by cleaning, whose records are evicted too.
-    putRun(store, 1, 1);
-    assertThat(disk.getEvictedBytes()).isEqualTo(evictedBytes);
-    var batch = new WriteBatch().markFromLeader();
-    batch.put(Table.RUNS, encodeKey(2), encodeValue(1));
-    store.write(batch);
-
-    assertThat(disk.getEvictedBytes() > evictedBytes).isEqualTo(isEvicted);
-    assertThat(store.get(Table.RUNS, encodeKey(2))).isEqualTo(encodeValue(1));
   }
 
   @Test
