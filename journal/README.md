@@ -110,6 +110,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The event loop's CPU for a send](event-loop-cpu.md)
 - [One process uses its machine](several-loops.md)
 - [The cost of a long run's event in steady state](long-run-cost.md)
+- [Appending to a run, and touching a payload once](appending-runs.md)
 - [The latency tail on two cores](tail-latency.md)
 - [40,000 HTTP sends a second](http-load.md)
 - [Twelve nodes under the target load](fleet-load.md)
