@@ -99,8 +99,8 @@ Keeping runs decoded gained 2.4 µs on `short` (7.7 to 5.3), and 10 on `long`, w
 ## Evicting a follower's records lost
 
 A record is read once before its next version, so I expected the page cache to hold three times as many led records if a node dropped those
-that it stores as a follower. b3ac4927 did that with `posix_fadvise`, while a quarter of the replaced records were older than the cache. The commit
-before this entry removed it. I first credited it with the fall in reads above, until the counters of each thread showed that all of that was the write-ahead log's.
+that it stores as a follower. b3ac4927 did that with `posix_fadvise`, while a quarter of the replaced records were older than the cache, and
+d5ae9d21 removed it. I first credited it with the fall in reads above, until the counters of each thread showed that all of that was the write-ahead log's.
 
 | `short`, 400,000 runs, 10,000 sends/s, 900 MB a node; one run each | Without | With |
 |---|---|---|
