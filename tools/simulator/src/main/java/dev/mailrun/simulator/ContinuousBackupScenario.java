@@ -238,7 +238,7 @@ final class ContinuousBackupScenario {
     Duration faultPeriod = Duration.ofMillis(500);
     faults.planFaults(faultPeriod, RestoreScenario.FAULT_KINDS, faultPeriod);
     copy.setFailureProbability(0.01);
-    loadRanges(target, name);
+    loadRanges(target, copy, name);
     scheduler.runFor(faultPeriod);
     faults.heal(false);
     operator.changePartitions(step.setAction(RestoreAction.RESTORE_ACTION_FINISH));
@@ -257,10 +257,10 @@ final class ContinuousBackupScenario {
   }
 
   /** Asks every node for the first ranges that are left, so that loads also overlap. */
-  private void loadRanges(SimulatedCluster target, BackupName name) {
+  private void loadRanges(SimulatedCluster target, SimulatedObjectStore location, BackupName name) {
     StoredBackup backup;
     try {
-      backup = new StoredBackup(new BackupRepository(store.createHealthyView()), name);
+      backup = new StoredBackup(new BackupRepository(location.createHealthyView()), name);
     } catch (IOException e) {
       throw new Violation("backup", name + " cannot be read", e);
     }
