@@ -118,6 +118,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Timing against 0.1.0](timing-against-0.1.0.md)
 - [What the fixes cost together](cost-of-the-fixes.md)
 - [What the fixes and the new structure of 0.4.0 cost the main job](cost-of-version-4.md)
+- [Performance of 0.4.0](performance-0.4.0.md)
 
 ## Tests and reviews
 
