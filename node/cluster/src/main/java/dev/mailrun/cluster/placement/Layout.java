@@ -69,6 +69,13 @@ final class Layout {
     return groupsById.values().stream().filter(group -> !group.isController()).toList();
   }
 
+  /**
+   * Returns the members among which {@link LeaderBalancer} chooses the group's preferred leader.
+   */
+  List<PlannedNode> listEligibleLeaders(PlannedGroup group) {
+    return group.members.stream().filter(PlannedNode::isServing).toList();
+  }
+
   ClusterMap getBaseMap() {
     return topology.getMap();
   }

@@ -27,12 +27,19 @@ final class LeaderBalancer {
       @Nullable Transfer previous, PlannedGroup partition, PlannedNode receiver, double cost) {}
 
   private final Layout layout;
+  private final List<PlannedNode> eligibleNodes;
   private final double lowWeight;
   private final double highWeight;
 
   private LeaderBalancer(Layout layout) {
     this.layout = layout;
-    double meanWeight = layout.computeMean(node -> node.leaderWeight);
+    this.eligibleNodes =
+        layout.listPartitions().stream()
+            .flatMap(partition -> layout.listEligibleLeaders(partition).stream())
+            .distinct()
+            .toList();
+    double meanWeight =
+        eligibleNodes.stream().mapToDouble(node -> node.leaderWeight).average().orElse(0);
     this.lowWeight = meanWeight * (1 - BALANCE_TOLERANCE);
     this.highWeight = meanWeight * (1 + BALANCE_TOLERANCE);
   }
@@ -40,9 +47,10 @@ final class LeaderBalancer {
   /** Unlike balancing, this needs no imbalance and waits for no move or split of another group. */
   static void replaceUnsuitableLeaders(Layout layout) {
     for (PlannedGroup group : layout.listGroups()) {
-      if (!group.getLeader().isServing() && !group.splitting) {
-        group.members.stream()
-            .filter(member -> member.isServing() && group.isInSync(member))
+      List<PlannedNode> eligibleLeaders = layout.listEligibleLeaders(group);
+      if (!eligibleLeaders.contains(group.getLeader()) && !group.splitting) {
+        eligibleLeaders.stream()
+            .filter(group::isInSync)
             .min(Comparator.comparingDouble(member -> member.leaderWeight))
             .ifPresent(member -> layout.setPreferredLeader(group, member));
       }
@@ -55,8 +63,10 @@ final class LeaderBalancer {
 
   private void plan() {
     List<PlannedNode> nodes =
-        layout.listServingNodes().stream()
-            .sorted(Comparator.comparingDouble(node -> -node.leaderWeight))
+        eligibleNodes.stream()
+            .sorted(
+                Comparator.<PlannedNode>comparingDouble(node -> -node.leaderWeight)
+                    .thenComparingInt(node -> node.id))
             .toList();
     int budget = layout.getConcurrencyLimit();
     for (PlannedNode node : nodes) {
@@ -88,7 +98,7 @@ final class LeaderBalancer {
     return null;
   }
 
-  private static void addTransfers(
+  private void addTransfers(
       PlannedNode sender,
       @Nullable Transfer incoming,
       Queue<Transfer> queue,
@@ -101,11 +111,8 @@ final class LeaderBalancer {
       }
       double cost =
           incomingCost + computeCost(sender.leaderWeight, incomingWeight - partition.weight);
-      for (PlannedNode member : partition.members) {
-        if (member != sender
-            && member.isServing()
-            && partition.isInSync(member)
-            && !visitedNodeIds.contains(member.id)) {
+      for (PlannedNode member : layout.listEligibleLeaders(partition)) {
+        if (member != sender && partition.isInSync(member) && !visitedNodeIds.contains(member.id)) {
           queue.add(new Transfer(incoming, partition, member, cost));
         }
       }
