@@ -126,7 +126,7 @@ final class KeyScenarios {
           simulation.scheduler.runFor(Duration.ofSeconds(5));
           return !scenario.audit.hasKeyRows();
         },
-        SHORT_RETENTION.multipliedBy(6));
+        SHORT_RETENTION.multipliedBy(3));
     scenario.audit.checkAbsentRecords();
   }
 

@@ -23,6 +23,7 @@ public final class KeyLedger {
   public KeyLedger createRestored(long windowStartNanos) {
     var restored = new KeyLedger(scheduler);
     restored.history.hasEarlierCalls = true;
+    restored.history.restorePendingTenures(history, windowStartNanos);
     history.attemptsByEvent.forEach(
         (event, attempts) -> {
           for (Attempt attempt : attempts) {

@@ -136,7 +136,7 @@ public final class KeyChecker {
             result.getCode() == RESULT_CODE_DUPLICATE
                 && (earlier.result.getSequence() == 0
                     || result.getSequence() != 0
-                    || isClaiming(earlier.result.getKey().getRunId(), attempt)),
+                    || isClaiming(earlier.result.getKey().getRunId(), event.key(), attempt)),
             Rule.DUPLICATES,
             event,
             "was answered",
@@ -148,14 +148,15 @@ public final class KeyChecker {
   }
 
   /** Until its claim returns, a run may have an event that the key still reports as queued. */
-  private boolean isClaiming(String runId, Attempt attempt) {
-    return history.hasEarlierCalls
-        || history.tenures.values().stream()
-            .anyMatch(
-                tenure ->
-                    tenure.runId.equals(runId)
-                        && tenure.calledAt < attempt.answeredAt
-                        && Math.min(tenure.joinedAt, tenure.refusedAt) > attempt.calledAt);
+  private boolean isClaiming(String runId, String key, Attempt attempt) {
+    Map<String, Tenure> tenures = new HashMap<>(history.restoredPendingTenures);
+    tenures.putAll(history.tenures);
+    return tenures.values().stream()
+        .anyMatch(
+            tenure ->
+                tenure.runId.equals(runId)
+                    && tenure.key.equals(key)
+                    && tenure.isPendingBetween(attempt.calledAt, attempt.answeredAt));
   }
 
   private void checkTenure(Tenure tenure) {

@@ -59,6 +59,11 @@ public final class KeyHistory {
       this.key = key;
       this.isSubscription = isSubscription;
     }
+
+    /** Returns whether the call may have been in progress at some time in the interval. */
+    boolean isPendingBetween(long startTime, long endTime) {
+      return calledAt < endTime && Math.min(joinedAt, refusedAt) > startTime;
+    }
   }
 
   /** The attempts of each event, the earliest first. */
@@ -83,6 +88,21 @@ public final class KeyHistory {
 
   /** Handlers made calls before the history begins, as after a restore. */
   public boolean hasEarlierCalls;
+
+  /** The claims that a backup may hold as pending, by the IDs of {@link #tenures}. */
+  final Map<String, Tenure> restoredPendingTenures = new HashMap<>();
+
+  /** Continues {@code source} from a backup whose window has just ended. */
+  public void restorePendingTenures(KeyHistory source, long windowStartTime) {
+    source.tenures.forEach(
+        (id, tenure) -> {
+          if (tenure.isPendingBetween(windowStartTime, NEVER)) {
+            var pending = new Tenure(tenure.runId, tenure.key, tenure.isSubscription);
+            pending.calledAt = tenure.calledAt;
+            restoredPendingTenures.put(id, pending);
+          }
+        });
+  }
 
   public List<Attempt> listAttempts(EventId event) {
     return attemptsByEvent.computeIfAbsent(event, _ -> new ArrayList<>());
