@@ -110,3 +110,11 @@ For the redesign:
 - **The write-ahead log reads.** It appends partial pages to recycled segments that have left the page cache, so the kernel must read them
   first, on the path of the acknowledgement. The record log avoids that by writing whole blocks. I inferred this cause from the code, and did not test it.
 - The store still grew by 2.5 KB a send on each node, so the cost of cleaning at the garbage limit is not in these figures.
+
+## Preloading a fleet
+
+The preloader copied one store to up to three nodes. For twelve, each node now runs it with the same seed and time, and keeps the slots
+of its replicas. Copying images between machines was the alternative; it needs a channel between them, and a machine that holds all runs.
+
+I assumed that templates were deterministic, because the test kit is. A test showed that two executions differed: the step of `journey` records the wall clock,
+so replicas would have had different blocks for one run. Templates now use the test kit's clock. Shipments still record the wall clock, in entries that no block holds.

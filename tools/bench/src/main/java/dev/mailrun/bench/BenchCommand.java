@@ -135,6 +135,10 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--keys send excludes --manifest, because preloaded runs hold no key");
     }
+    if (load.shardCount > 1 && manifest.kind() == WorkloadKind.SHORT) {
+      throw new IllegalArgumentException("--shards excludes a --manifest of the workload short");
+    }
+    load.payloadSize = manifest.workload().payloads().meanSize();
     load.kind = manifest.kind();
     load.liveRunCount = manifest.workload().preloadedRunCount();
     return manifest;

@@ -92,7 +92,11 @@ final class Benchmark {
     this.options = options;
     this.sender = sender;
     plan = options.createPlan();
-    workload = context.manifest == null ? options.createWorkload() : context.manifest.workload();
+    // Shipments derive their events from the workload, so preloaded ones need that of the manifest.
+    workload =
+        context.manifest != null && options.kind == WorkloadKind.SHORT
+            ? context.manifest.workload()
+            : options.createWorkload();
     liveRunCount = options.computeShare(options.getLiveRunCount());
     stormRunCount = options.computeShare(options.stormRunCount);
     ledger = new ShipmentLedger((int) options.estimateRunCount());
@@ -132,7 +136,8 @@ final class Benchmark {
             context.findings,
             new OutcomeRecorder(ledger, clock, plan.warmupSeconds(), timeline, context.summary),
             context.timeout);
-    Optional<PreloadVerifier> preload = createPreloadVerifier(context, verifier);
+    Optional<PreloadVerifier> preload =
+        createPreloadVerifier(context, verifier).filter(_ -> options.shardIndex == 0);
     Runnable load =
         () -> {
           try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -241,10 +246,12 @@ final class Benchmark {
     if (options.kind == WorkloadKind.SHORT) {
       shipments.adoptPreloadedRuns();
     } else {
-      journeys.adoptPreloadedRuns(options.kind);
+      journeys.adoptPreloadedRuns(manifest, options.shardIndex, options.shardCount);
     }
     context.summary.addCount("setup.liveRuns", liveRunCount);
-    AgedFigures.addPreload(context.summary, manifest, options.rate, options.computeClosingRate());
+    if (options.shardIndex == 0) {
+      AgedFigures.addPreload(context.summary, manifest, options.rate, options.computeClosingRate());
+    }
     return 1_000 / Math.max(options.rate, 1_000);
   }
 

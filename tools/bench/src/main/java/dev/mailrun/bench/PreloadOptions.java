@@ -58,12 +58,20 @@ final class PreloadOptions {
               + " expire then (default: 2m).")
   Duration preloadTime = Duration.ofMinutes(2);
 
+  @Option(
+      names = "--preload-at",
+      paramLabel = "EPOCH_MS",
+      description =
+          "The present time for --preload. Separate preloads of one cluster need the same value,"
+              + " --prefix, --seed, --runs and --closed-runs.")
+  @Nullable Long preloadAtMillis;
+
   void validate(LoadOptions load, List<Path> dataDirectories) {
     if (preloads && (manifestFile == null || dataDirectories.isEmpty())) {
       throw new IllegalArgumentException("--preload requires --manifest and --data-dirs");
     }
-    if (manifestFile != null && load.shardCount > 1) {
-      throw new IllegalArgumentException("--manifest does not support --shards");
+    if (preloads && load.shardCount > 1) {
+      throw new IllegalArgumentException("--preload excludes --shards; pass that with --manifest");
     }
     LoadOptions.requireRange("--preload-time in seconds", preloadTime.toSeconds(), 0, 86_400);
     if (preloads && load.waitTimeout.compareTo(preloadTime.multipliedBy(2)) <= 0) {
@@ -80,13 +88,19 @@ final class PreloadOptions {
 
   PreloadManifest preloadRuns(LoadOptions load, List<Path> dataDirectories, PrintWriter log)
       throws IOException {
-    long now = System.currentTimeMillis();
+    long now = preloadAtMillis == null ? System.currentTimeMillis() : preloadAtMillis;
     int templatesPerAge = Math.min(1 + load.getLiveRunCount() / 30, MAX_TEMPLATES_PER_SHIPMENT_AGE);
     int templateCount = ShipmentLedger.EVENTS_PER_RUN * templatesPerAge;
     Workload workload = load.createWorkload().withPreloadedRuns(templateCount, templateCount);
     StoreSettings settings =
         nodeMemoryBytes == null ? StoreSettings.DEFAULT : StoreSettings.fitMemory(nodeMemoryBytes);
-    try (var preloader = new Preloader(dataDirectories, settings, load.kind, workload, log)) {
+    try (var preloader = new Preloader(dataDirectories, settings, load.kind, workload, now, log)) {
+      if (preloader.getRunFraction() < 1
+          && (preloadAtMillis == null || load.liveRunCount == null || closedRunCount == null)) {
+        throw new IllegalArgumentException(
+            "A node with a part of the partitions requires --preload-at, --runs and --closed-runs,"
+                + " and the same --prefix and --seed as the other nodes");
+      }
       if (load.liveRunCount == null && nodeMemoryBytes != null) {
         long liveBytes = AgedFigures.MIN_LIVE_BYTES_PER_MEMORY_BYTE * nodeMemoryBytes;
         load.liveRunCount = Math.toIntExact(Math.ceilDiv(liveBytes, preloader.getLiveRunBytes()));
@@ -98,7 +112,8 @@ final class PreloadOptions {
           load.kind,
           workload.withPreloadedRuns(liveCount, templateCount),
           closed,
-          preloader.loadRuns(liveCount, closed));
+          preloader.loadRuns(liveCount, closed),
+          preloader.getRunFraction());
     }
   }
 

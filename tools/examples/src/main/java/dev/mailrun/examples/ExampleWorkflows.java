@@ -1,6 +1,7 @@
 package dev.mailrun.examples;
 
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.time.InstantSource;
 import java.util.List;
 
 /** The workflows that {@code mailrun worker} hosts. */
@@ -21,16 +22,10 @@ public final class ExampleWorkflows {
           .discardUnread(TrackingWorkflow.SCAN);
 
   public static final WorkflowDefinition<Void> JOURNEY =
-      WorkflowDefinition.of(
-          JourneyWorkflow.NAME,
-          Void.class,
-          (context, input) -> JourneyWorkflow.runRecordedLoop(context));
+      new JourneyWorkflow(InstantSource.system()).defineRecordedLoop();
 
   public static final WorkflowDefinition<Void> PLAIN_JOURNEY =
-      WorkflowDefinition.of(
-          JourneyWorkflow.PLAIN_NAME,
-          Void.class,
-          (context, input) -> JourneyWorkflow.runPlainLoop(context));
+      new JourneyWorkflow(InstantSource.system()).definePlainLoop();
 
   public static final WorkflowDefinition<PipelineWorkflow.Input> PIPELINE =
       WorkflowDefinition.of(

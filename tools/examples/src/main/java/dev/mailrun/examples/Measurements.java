@@ -8,7 +8,10 @@ final class Measurements {
   private Measurements() {}
 
   static long getWallClockMicros() {
-    Instant now = Instant.now();
+    return toMicros(Instant.now());
+  }
+
+  static long toMicros(Instant now) {
     return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
   }
 

@@ -3,6 +3,7 @@ package dev.mailrun.bench.load;
 import dev.mailrun.bench.model.Findings;
 import dev.mailrun.bench.model.JourneyTotals;
 import dev.mailrun.bench.model.PhaseClock;
+import dev.mailrun.bench.model.PreloadManifest;
 import dev.mailrun.bench.model.RunScript;
 import dev.mailrun.bench.model.ScanPayloads;
 import dev.mailrun.bench.model.Workload;
@@ -86,15 +87,18 @@ public final class JourneyPopulation implements Population {
     dispatcher.requireOpenCount(0, timeout);
   }
 
-  /** Takes the preloaded runs as the live ones. */
-  public void adoptPreloadedRuns(WorkloadKind kind) {
+  /** Takes one shard's part of the preloaded runs as the live ones. */
+  public void adoptPreloadedRuns(PreloadManifest manifest, int shardIndex, int shardCount) {
+    Workload preloaded = manifest.workload();
     List<JourneyTotals> templates =
-        IntStream.range(0, workload.templateCount())
-            .mapToObj(index -> RunScript.createLive(kind, workload, index).computeTotals(""))
+        IntStream.range(0, preloaded.templateCount())
+            .mapToObj(
+                index -> RunScript.createLive(manifest.kind(), preloaded, index).computeTotals(""))
             .toList();
-    for (int index = 0; index < workload.preloadedRunCount(); index++) {
+    startedCount = preloaded.preloadedRunCount();
+    for (int index = shardIndex; index < preloaded.preloadedRunCount(); index += shardCount) {
       JourneyTotals totals = templates.get(index % templates.size());
-      var run = new LiveRun(index, workload.formatJourneyId(startedCount++));
+      var run = new LiveRun(liveRuns.size(), preloaded.formatJourneyId(index));
       run.started = true;
       run.scanCount = totals.scanCount();
       run.weightGrams = totals.weightGrams();

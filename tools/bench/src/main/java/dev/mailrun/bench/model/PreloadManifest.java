@@ -5,9 +5,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** What a cluster was preloaded with. The file is JSON. */
+/**
+ * What a cluster was preloaded with. The file is JSON.
+ *
+ * @param nodeRunFraction the fraction of the runs that one node stores
+ */
 public record PreloadManifest(
-    WorkloadKind kind, Workload workload, ClosedRuns closedRuns, RunSizes sizes) {
+    WorkloadKind kind,
+    Workload workload,
+    ClosedRuns closedRuns,
+    RunSizes sizes,
+    double nodeRunFraction) {
   /** The mean bytes on disk of each type of run, in a store without garbage. */
   public record RunSizes(
       long live,

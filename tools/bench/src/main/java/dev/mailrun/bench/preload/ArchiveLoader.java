@@ -11,6 +11,7 @@ import dev.mailrun.storage.archive.ArchiveSettings;
 import dev.mailrun.storage.archive.ArchiveStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
@@ -110,7 +111,7 @@ final class ArchiveLoader {
   private static ArchiveStore.PreparedFile prepareFile(
       ArchiveStore store, RunSeries runs, FilePlan plan) {
     int[][] indexesBySlot = runs.groupIndexesBySlot(plan.firstIndex, plan.endIndex);
-    long runCount = (long) plan.endIndex - plan.firstIndex;
+    long runCount = Arrays.stream(indexesBySlot).mapToLong(indexes -> indexes.length).sum();
     var rows = new ArrayDeque<WriteBatch.Mutation>();
     PrimitiveIterator.OfInt parts = IntStream.range(0, plan.tables.size() * Slots.COUNT).iterator();
     return store.prepareFile(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.ReplicaRecord;
@@ -17,13 +18,15 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The stores of the stopped nodes of a new cluster, in which every node has every partition. */
+/** The stores of stopped nodes of a new cluster that have the same partitions. */
 final class NodeStores {
   /** The part of the record log's index that a run takes, with its share of unused capacity. */
   private static final int INDEX_BYTES_PER_RUN = 115;
@@ -33,6 +36,7 @@ final class NodeStores {
 
   private final StoreSettings settings;
   private final Map<Path, WriteBatch> replicaRowsByStore = new LinkedHashMap<>();
+  private final BitSet slots = new BitSet();
 
   /** Reads the nodes' replicas, and refuses stores that a preload would damage. */
   NodeStores(List<Path> dataDirectories, StoreSettings nodeSettings) {
@@ -47,14 +51,26 @@ final class NodeStores {
     }
     if (replicaRowsByStore.values().stream().map(NodeStores::listKeys).distinct().count() > 1) {
       throw new IllegalArgumentException(
-          "--preload requires the same partitions on all nodes, but they differ in "
-              + dataDirectories);
+          "The partitions differ in " + dataDirectories + "; run --preload once for each node");
+    }
+    for (WriteBatch.Mutation row : replicaRowsByStore.values().iterator().next().getMutations()) {
+      findRunSlots(Records.parseReplica(requireNonNull(row.value())))
+          .ifPresent(range -> slots.set(range.firstSlot(), range.endSlot()));
     }
   }
 
-  /** Returns about how many runs a node keeps outside its ordered store. */
+  boolean hasSlot(int slot) {
+    return slots.get(slot);
+  }
+
+  /** Returns the fraction of the cluster's runs that each of the nodes stores. */
+  double getRunFraction() {
+    return (double) slots.cardinality() / Slots.COUNT;
+  }
+
+  /** Returns about how many runs the cluster keeps outside its ordered stores. */
   int estimateResidentRunCount() {
-    return (int) (settings.recordIndexBytes() / INDEX_BYTES_PER_RUN);
+    return (int) ((double) settings.recordIndexBytes() / INDEX_BYTES_PER_RUN / getRunFraction());
   }
 
   /** Opens the store in {@code directory} like a node, and creates it if there is none. */
@@ -83,13 +99,20 @@ final class NodeStores {
   /** Serialized messages merge when they are concatenated. */
   private static byte[] addMetadata(byte[] replica, PartitionMetadata addition) {
     ReplicaRecord.Builder record = Records.parseReplica(replica).toBuilder();
-    if (record.hasState()
-        && Records.decodeSlots(record.getState().getSlots()).firstSlot() < Slots.COUNT) {
+    if (findRunSlots(record.build()).isPresent()) {
       record
           .getStateBuilder()
           .setMetadata(record.getState().getMetadata().concat(addition.toByteString()));
     }
     return record.build().toByteArray();
+  }
+
+  /** The controller's replica has no runs. */
+  private static Optional<SlotRange> findRunSlots(ReplicaRecord record) {
+    return Optional.of(record)
+        .filter(ReplicaRecord::hasState)
+        .map(replica -> Records.decodeSlots(replica.getState().getSlots()))
+        .filter(range -> range.firstSlot() < Slots.COUNT);
   }
 
   static void deleteDirectory(Path directory) {

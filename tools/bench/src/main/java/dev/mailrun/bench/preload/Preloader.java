@@ -49,12 +49,16 @@ public final class Preloader implements AutoCloseable {
   private final RunSeries liveRuns;
   private final long liveRunBytes;
 
-  /** Executes the templates of the live runs. {@code dataDirectories} share one file system. */
+  /**
+   * Executes the templates of the live runs, which start at {@code nowMillis}. {@code
+   * dataDirectories} share one file system.
+   */
   public Preloader(
       List<Path> dataDirectories,
       StoreSettings nodeSettings,
       WorkloadKind kind,
       Workload workload,
+      long nowMillis,
       PrintWriter log)
       throws IOException {
     this.nodes = new NodeStores(dataDirectories, nodeSettings);
@@ -64,7 +68,7 @@ public final class Preloader implements AutoCloseable {
     List<RunTemplate> templates =
         executeTemplates(
             index ->
-                RunTemplate.executeLive(RunScript.createLive(kind, workload, index), beginMillis));
+                RunTemplate.executeLive(RunScript.createLive(kind, workload, index), nowMillis));
     liveRuns =
         new RunSeries(
             kind == WorkloadKind.SHORT ? workload::formatShipmentId : workload::formatJourneyId,
@@ -77,6 +81,11 @@ public final class Preloader implements AutoCloseable {
   /** Returns the mean size of a live run on disk. */
   public long getLiveRunBytes() {
     return liveRunBytes;
+  }
+
+  /** Returns the fraction of the cluster's runs that each of the nodes stores. */
+  public double getRunFraction() {
+    return nodes.getRunFraction();
   }
 
   /** Replaces the nodes' stores, and returns the sizes of their runs. */
@@ -93,7 +102,7 @@ public final class Preloader implements AutoCloseable {
     loadInBulk(image, loader -> addLevels(loader, liveBulkEnd));
     printProgress("Bulk-loaded %d live runs".formatted(liveBulkEnd));
     try (ArchiveStore store = nodes.openStore(image)) {
-      ArchiveLoader.loadRuns(store, closedRuns, closed);
+      ArchiveLoader.loadRuns(store, closedRuns.withSlots(nodes::hasSlot), closed);
       printProgress("Archived %d closed runs".formatted(closed.countRuns()));
       writeLiveRuns(store, liveBulkEnd, liveRunCount);
       store.flush();
@@ -146,9 +155,10 @@ public final class Preloader implements AutoCloseable {
   }
 
   private void addLevels(BulkLoader loader, int liveCount) {
+    RunSeries runs = liveRuns.withSlots(nodes::hasSlot);
     double start = 0;
     for (double end : LEVEL_END_FRACTIONS) {
-      loader.addLevel(liveRuns.groupBySlot((int) (start * liveCount), (int) (end * liveCount)));
+      loader.addLevel(runs.groupBySlot((int) (start * liveCount), (int) (end * liveCount)));
       start = end;
     }
   }
@@ -160,7 +170,8 @@ public final class Preloader implements AutoCloseable {
         .parallel()
         .map(batchIndex -> firstIndex + batchIndex * runCount)
         .mapToObj(first -> IntStream.range(first, Math.min(first + runCount, endIndex)))
-        .forEach(runIndexes -> store.write(liveRuns.generateRows(runIndexes)));
+        .forEach(
+            runIndexes -> store.write(liveRuns.withSlots(nodes::hasSlot).generateRows(runIndexes)));
   }
 
   private long measureLiveBytes() throws IOException {

@@ -12,6 +12,7 @@ import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.examples.ExampleWorkflows;
+import dev.mailrun.examples.JourneyWorkflow;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.testkit.StoredRows;
 import dev.mailrun.testkit.TestEnvironment;
@@ -81,7 +82,10 @@ final class RunTemplate {
   private static TestEnvironment startRun(RunScript script, long startedAt) {
     // That also omits the check of determinism, which would execute each replay twice.
     var environment = new TestEnvironment(Instant.ofEpochMilli(startedAt)).allowTaskFailures();
-    ExampleWorkflows.ALL.forEach(environment::register);
+    // With the manual clock, the replicas of a long run get the same rows on separate machines.
+    var journey = new JourneyWorkflow(environment::getTime);
+    environment.register(
+        ExampleWorkflows.SHIPMENT, journey.defineRecordedLoop(), journey.definePlainLoop());
     environment.getClient().start(script.runId(), script.workflow(), script.input());
     return environment;
   }

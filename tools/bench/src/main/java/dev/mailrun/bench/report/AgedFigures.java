@@ -3,6 +3,7 @@ package dev.mailrun.bench.report;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.bench.model.ClosedRuns;
 import dev.mailrun.bench.model.PreloadManifest;
+import dev.mailrun.protocol.Slots;
 
 /** The definition of an aged cluster, and the rows of a report that compare a cluster with it. */
 public final class AgedFigures {
@@ -23,6 +24,7 @@ public final class AgedFigures {
       Summary summary, PreloadManifest manifest, double sendsPerSecond, double closingsPerSecond) {
     PreloadManifest.RunSizes sizes = manifest.sizes();
     summary.addCount("aged.liveRunBytes", sizes.live());
+    summary.addCount("aged.nodeSlots", Math.round(manifest.nodeRunFraction() * Slots.COUNT));
     summary.addCount("aged.templates", manifest.workload().templateCount());
     summary.addCount("aged.closedRuns", manifest.closedRuns().countRuns());
     summary.addCount("aged.sendsPerHour", Math.round(3_600 * sendsPerSecond));
@@ -47,7 +49,9 @@ public final class AgedFigures {
       return;
     }
     long liveCount = summary.getCount("setup.liveRuns");
-    long liveBytes = liveCount * summary.getCount("aged.liveRunBytes");
+    long nodeSlotCount = summary.getCount("aged.nodeSlots");
+    long liveBytes =
+        liveCount * summary.getCount("aged.liveRunBytes") * nodeSlotCount / Slots.COUNT;
     long memoryBytes = summary.getMaximum(LocalNodeMeter.MEMORY_LIMIT);
     double seconds = (double) summary.getMaximum("seconds");
     double closingsPerSecond = (double) summary.getCount("aged.closingsPerHour") / 3_600;
@@ -60,7 +64,8 @@ public final class AgedFigures {
         .putObject("aged")
         .put("closedRuns", closedCount)
         .put("fullSizeRuns", summary.getCount("aged.fullSizeRuns"))
-        .put("closedMiB", summary.getCount("aged.closedBytes") >> 20)
+        .put(
+            "closedMiB", (summary.getCount("aged.closedBytes") * nodeSlotCount / Slots.COUNT) >> 20)
         .put("liveMiB", liveBytes >> 20)
         .put("memoryLimitMiB", memoryBytes >> 20)
         .put("closingsPerSecond", Report.round(closingsPerSecond))
@@ -81,7 +86,9 @@ public final class AgedFigures {
                 summary.getCount("check.closedRuns") > 0
                     && summary.getCount("check.wrongAnswers") == 0)
             .put("tenClosedPerLive", closedCount >= MIN_CLOSED_RUNS_PER_LIVE_RUN * liveCount)
-            .put("fiftyMillionClosed", closedCount >= MIN_CLOSED_RUN_COUNT)
+            .put(
+                "fiftyMillionClosed",
+                closedCount * nodeSlotCount / Slots.COUNT >= MIN_CLOSED_RUN_COUNT)
             .put(
                 "retentionKeepsUp",
                 purgesPerSecond >= MIN_PURGE_FRACTION * PURGES_PER_RUN * closingsPerSecond)

@@ -106,7 +106,8 @@ class ClosedRunCheckerTest {
             WorkloadKind.LONG,
             WORKLOAD,
             new ClosedRuns(List.of(COHORT)),
-            new PreloadManifest.RunSizes(0, 0, 0, 0, 0));
+            new PreloadManifest.RunSizes(0, 0, 0, 0, 0),
+            1);
     return new ClosedRunChecker(
         environment.getClient(), manifest, InstantSource.offset(environment::getTime, clockOffset));
   }

@@ -29,6 +29,7 @@ class AgedFiguresTest {
   @CsvSource({
     "seconds, 60, ''",
     "aged.closedRuns, 49999999, tenClosedPerLive fiftyMillionClosed all",
+    "aged.nodeSlots, 16383, fiftyMillionClosed memoryLimit all",
     "setup.liveRuns, 5000001, tenClosedPerLive all",
     "aged.liveRunBytes, 799, memoryLimit all",
     "nodes.memoryLimitBytes, 0, memoryLimit all",
@@ -38,6 +39,7 @@ class AgedFiguresTest {
   })
   void namesTheConditionsThatAChangeViolates(String name, long value, String expected) {
     var values = new HashMap<>(AGED);
+    values.put("aged.nodeSlots", 16_384L);
     values.put(name, value);
     var summary = new Summary();
     values.forEach(summary::addCount);
