@@ -58,6 +58,33 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: Workers are missing or cannot keep up}
+      - alert: MailrunRunsFailing
+        expr: >-
+          sum by (workflow) (increase(mailrun_workflow_closes_total{status="failed"}[5m])) > 10
+          and sum by (workflow) (rate(mailrun_workflow_closes_total{status="failed"}[5m]))
+          / sum by (workflow) (rate(mailrun_workflow_closes_total[5m])) > 0.05
+        labels: {severity: critical}
+        annotations: {summary: "Over 5% of the closing runs of {{ $labels.workflow }} fail; see 'mailrun list --status failed --closed-newer-than 1h'"}
+      - alert: MailrunHandlersCrashing
+        expr: sum by (workflow) (increase(mailrun_workflow_task_failures_total[5m])) > 10
+        labels: {severity: critical}
+        annotations: {summary: "Handlers of {{ $labels.workflow }} crash or depart from their histories; the nodes log why"}
+      - alert: MailrunStepsFailing
+        expr: sum by (workflow) (rate(mailrun_workflow_step_failures_total[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Steps of {{ $labels.workflow }} keep failing; 'mailrun list' shows their errors"}
+      - alert: MailrunTimeoutsRising
+        expr: >-
+          sum by (workflow) (increase(mailrun_workflow_timeouts_total[15m]))
+          > 3 * sum by (workflow) (increase(mailrun_workflow_timeouts_total[15m] offset 1d)) + 100
+        labels: {severity: warning}
+        annotations: {summary: "Waits of {{ $labels.workflow }} time out three times as often as a day ago; a sender may be down"}
+      - alert: MailrunWorkflowWithoutWorker
+        expr: sum by (workflow) (mailrun_workflow_unhosted_backlog) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No worker hosts {{ $labels.workflow }}, and {{ $value }} runs need one"}
       - alert: MailrunParkedRuns
         expr: sum(mailrun_parked_runs) > 0
         for: 5m

@@ -21,4 +21,13 @@ public final class PrintableText {
     }
     return escaped.toString();
   }
+
+  /** Shortens {@code text} to {@code maxLength} characters and an ellipsis, if it is longer. */
+  public static String truncate(String text, int maxLength) {
+    if (text.length() <= maxLength) {
+      return text;
+    }
+    boolean splitsPair = Character.isHighSurrogate(text.charAt(maxLength - 1));
+    return text.substring(0, splitsPair ? maxLength - 1 : maxLength) + "...";
+  }
 }

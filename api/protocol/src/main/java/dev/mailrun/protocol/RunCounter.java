@@ -20,6 +20,7 @@ final class RunCounter {
   private final Function<ListRuns, CompletableFuture<QueryResult>> executor;
   private final ArrayDeque<ListRuns> ranges;
   private final CompletableFuture<QueryResult> total = new CompletableFuture<>();
+  private final WorkflowCounts workflowCounts = new WorkflowCounts();
   private long runCount;
   private int pendingCount;
   private int maxPendingCount = 1;
@@ -59,6 +60,7 @@ final class RunCounter {
     pendingCount--;
     if (page.getCode() == RESULT_CODE_OK) {
       runCount += page.getRunCount();
+      workflowCounts.addCounts(page.getWorkflowCountsList());
       maxPendingCount += hasSeenOverload ? 0 : QUERIES_ADDED_PER_ANSWER;
       if (!RunSearch.hasReachedEnd(page, range)) {
         ranges.add(range.toBuilder().setCursor(page.getNextCursor()).build());
@@ -72,7 +74,11 @@ final class RunCounter {
     }
     if (ranges.isEmpty() && pendingCount == 0) {
       total.complete(
-          QueryResult.newBuilder().setCode(RESULT_CODE_OK).setRunCount(runCount).build());
+          QueryResult.newBuilder()
+              .setCode(RESULT_CODE_OK)
+              .setRunCount(runCount)
+              .addAllWorkflowCounts(workflowCounts.listCounts())
+              .build());
     }
   }
 }

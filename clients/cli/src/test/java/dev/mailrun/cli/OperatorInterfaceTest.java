@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mailrun.cli.TestInstallation.Result;
 import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.protocol.HistoryEntry;
@@ -288,6 +289,7 @@ class OperatorInterfaceTest {
             "/v1/runs/api",
             "/v1/runs",
             "/v1/run-count?label=a:b&waitingFor=c",
+            "/v1/workflows",
             "/v1/dead-letters",
             "/v1/cluster",
             "/health/ready",
@@ -333,12 +335,13 @@ class OperatorInterfaceTest {
   }
 
   @Test
-  void everyMetricInTheDocsAndAlertsExists() throws Exception {
+  void everyMetricInTheDocsAlertsAndDashboardExists() throws Exception {
     run("send", "metrics", "a", "--start-workflow=idle");
     String metrics = http.get("/metrics").text();
     String documents =
         Files.readString(Path.of("../../docs/monitoring.md"))
-            + Files.readString(Path.of("../../docs/alerts.yml"));
+            + Files.readString(Path.of("../../docs/alerts.yml"))
+            + new ObjectMapper().readTree(Path.of("../../docs/dashboard.json").toFile());
     List<String> names =
         Pattern.compile("\\b(mailrun|process|jvm)_[a-z_]+")
             .matcher(documents)
@@ -348,6 +351,19 @@ class OperatorInterfaceTest {
     assertThat(names)
         .hasSizeGreaterThan(20)
         .allSatisfy(name -> assertThat(metrics).containsPattern("[\n ]" + name + "[ {]"));
+  }
+
+  @Test
+  void everyMetricHasAHelpText() throws Exception {
+    run("send", "help-texts", "a", "--start-workflow=idle");
+    String metrics = http.get("/metrics").text();
+    assertThat(
+            Pattern.compile("(?m)^# TYPE (\\S+) ")
+                .matcher(metrics)
+                .results()
+                .map(match -> match.group(1)))
+        .contains("mailrun_sends_total", "mailrun_workflow_closes_total")
+        .allSatisfy(name -> assertThat(metrics).containsPattern("# HELP " + name + " +\\S"));
   }
 
   private static String run(String... arguments) {

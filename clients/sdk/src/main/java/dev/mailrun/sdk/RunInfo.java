@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param statusValue the value that the handler last published
  * @param loops up to 8 loops that are not inside a finished scope or iteration, in history order
  * @param eventCount the number of accepted events, which is also the highest sequence
+ * @param noWorker the run is open, and no worker has hosted its workflow for a few seconds
  */
 public record RunInfo(
     String runId,
@@ -33,7 +34,9 @@ public record RunInfo(
     long eventCount,
     long unreadCount,
     long deadLetterCount,
-    Map<String, String> labels) {
+    Map<String, String> labels,
+    Optional<RetryingStepInfo> retryingStep,
+    boolean noWorker) {
 
   static RunInfo fromProto(RunDescription run) {
     return new RunInfo(
@@ -56,7 +59,11 @@ public record RunInfo(
         run.getEventCount(),
         run.getUnreadCount(),
         run.getDeadLetterCount(),
-        LabelTexts.toMap(run.getLabelsList()));
+        LabelTexts.toMap(run.getLabelsList()),
+        run.hasRetryingStep()
+            ? Optional.of(RetryingStepInfo.fromProto(run.getRetryingStep()))
+            : Optional.empty(),
+        run.getNoWorker());
   }
 
   static Optional<Instant> toOptionalInstant(long epochMillis) {

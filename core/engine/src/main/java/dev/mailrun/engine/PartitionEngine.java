@@ -10,6 +10,7 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
 import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.Outcome;
+import dev.mailrun.engine.command.RunActivity;
 import dev.mailrun.engine.context.EarlierLogRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.context.RunUpgrader;
@@ -34,15 +35,16 @@ import dev.mailrun.engine.time.Millis;
 import dev.mailrun.engine.wait.TimeoutHolds;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,24 +186,60 @@ public final class PartitionEngine {
   /** Applies a command of the current batch to the pinned handle of its run. */
   public CommandEffects apply(RunHandle handle, Command command) {
     if (!slots.contains(handle.getSlot())) {
-      return new CommandEffects(RunResults.SLOT_MOVED, Set.of(), false);
+      return CommandEffects.createRefusal(RunResults.SLOT_MOVED);
     }
     IndexEntries previous = handle.getIndexEntries();
     Run run = handle.getRun();
     if (run != null) {
       EarlierLogRules rules = state.getContext().rules();
       run.payloads.selectFormat(rules.usesSha256(), rules.storesCodecMarks());
+      run.timeoutCount = 0;
+      run.stepFailureCount = 0;
     }
     CommandHandler handler = CommandHandlers.getHandler(command);
     if (isRestoring() && !handler.isAllowedDuringRestore()) {
-      return new CommandEffects(Restore.IN_PROGRESS, Set.of(), false);
+      return CommandEffects.createRefusal(Restore.IN_PROGRESS);
     }
     Outcome outcome = handler.applyCommand(state, handle, command);
     IndexEntries current = handle.getIndexEntries();
     return new CommandEffects(
         outcome.result(),
         current.listChangedDueIndexes(previous, outcome.renewedIndexes()),
-        current.getStatus() != previous.getStatus() && current.isClosed());
+        current.getStatus() != previous.getStatus() && current.isClosed(),
+        command.hasRestore() ? null : describeActivity(run, previous, current, command, outcome));
+  }
+
+  /** {@code run} is the one that the handler has changed, or null if it did not exist before. */
+  private static @Nullable RunActivity describeActivity(
+      @Nullable Run run,
+      IndexEntries previous,
+      IndexEntries current,
+      Command command,
+      Outcome outcome) {
+    boolean started =
+        previous.getStatus() == RunStatus.RUN_STATUS_UNSPECIFIED
+            && current.getStatus() != RunStatus.RUN_STATUS_UNSPECIFIED;
+    boolean closed = current.isClosed() && !previous.isClosed();
+    boolean failedTask = command.hasFailTask() && outcome.changedRun();
+    int timeoutCount = run == null ? 0 : run.timeoutCount;
+    int stepFailureCount = run == null ? 0 : run.stepFailureCount;
+    if (!started && !closed && !failedTask && timeoutCount == 0 && stepFailureCount == 0) {
+      return null;
+    }
+    Failure failure = null;
+    if (failedTask) {
+      failure = command.getFailTask().getCause();
+    } else if (closed && current.getStatus() == RunStatus.RUN_STATUS_FAILED) {
+      failure = command.getCommit().getFail();
+    }
+    return new RunActivity(
+        current.getWorkflow(),
+        started,
+        closed ? current.getStatus() : RunStatus.RUN_STATUS_UNSPECIFIED,
+        timeoutCount,
+        stepFailureCount,
+        failedTask,
+        failure);
   }
 
   /** Answers a query of one run from applied state. An overdue wait still appears open. */

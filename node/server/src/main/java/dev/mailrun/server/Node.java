@@ -177,7 +177,7 @@ public final class Node {
             requestHandler::getClientCommandCount,
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
-    new IndexGauges(partitions).start();
+    new IndexGauges(partitions, dispatcher::hasNoWorker).start();
     workerDiscovery.start();
     backups.start();
     checkFreeDiskSpace();
@@ -298,7 +298,7 @@ public final class Node {
         environment.storage().scanner(),
         environment.storage().searcher(),
         () -> policy,
-        new NodeMetrics(environment.meterRegistry()),
+        new NodeMetrics(environment.meterRegistry(), environment.loop()),
         config.limits(),
         new ReadBudget(environment.loop(), turns, config.limits().readBudgetBytes()));
   }

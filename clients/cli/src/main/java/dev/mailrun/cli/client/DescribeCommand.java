@@ -34,10 +34,12 @@ public final class DescribeCommand extends ClientCommand {
         .addField("Run", "runId")
         .addField("Workflow", "workflow")
         .add("Status", DescribeCommand::formatStatus)
+        .add("Workers", run -> run.path("noWorker").asBoolean() ? "none hosts this workflow" : "")
         .add("Labels", DescribeCommand::formatLabels)
         .addTime("Started", "startedAt")
         .addTime("Closed", "closedAt")
         .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
+        .add("Retrying", DescribeCommand::formatRetryingStep)
         .add("Timeouts", DescribeCommand::formatHolds)
         .add("Events", DescribeCommand::formatEventCounts)
         .add("Keys", DescribeCommand::formatKeys)
@@ -56,6 +58,12 @@ public final class DescribeCommand extends ClientCommand {
         .propertyStream()
         .map(label -> LabelTexts.formatLabel(label.getKey(), label.getValue().asText()))
         .collect(Collectors.joining(", "));
+  }
+
+  static String formatRetryingStep(JsonNode run) {
+    JsonNode step = run.path("retryingStep");
+    return step.path("name").asText()
+        + (step.has("failure") ? " after " + formatFailure(step) : "");
   }
 
   static String formatWait(JsonNode wait) {

@@ -1,6 +1,7 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
@@ -9,6 +10,8 @@ import picocli.CommandLine.Mixin;
 /** {@code mailrun list}. */
 @Command(description = "List runs by label, status, workflow and more, in no particular order.")
 public final class ListCommand extends ClientCommand {
+  private static final int MAX_PROBLEM_LENGTH = 120;
+
   @Mixin private RunFilterOptions filter = new RunFilterOptions();
   @Mixin private PageReader pages = new PageReader();
 
@@ -27,7 +30,18 @@ public final class ListCommand extends ClientCommand {
         .addTime("STARTED", "startedAt")
         .addTime("CLOSED", "closedAt")
         .add("LABELS", DescribeCommand::formatLabels)
+        .add("PROBLEM", ListCommand::formatProblem)
         .printRows(output, answer.path("runs"));
     PageReader.printContinuation(answer, output);
+  }
+
+  private static String formatProblem(JsonNode run) {
+    if (run.path("noWorker").asBoolean()) {
+      return "no worker";
+    }
+    return run.has("retryingStep")
+        ? "retrying "
+            + PrintableText.truncate(DescribeCommand.formatRetryingStep(run), MAX_PROBLEM_LENGTH)
+        : "";
   }
 }

@@ -79,15 +79,19 @@ public final class ListRunsHandler extends ListingHandler {
     ListRuns filter = Queries.getRunFilter(query);
     var budget = new ScanBudget();
     var runs = new RunPage(store, filter, context, budget, page);
-    if (selectIndex(query) == Table.TIMERS) {
-      return new OverdueListing(filter, budget, runs).fillPage(keys, startKey);
-    }
-    if (context.upgrader().isObsoleteCursor(startKey)) {
+
+    boolean listsTimers = selectIndex(query) == Table.TIMERS;
+    if (!listsTimers && context.upgrader().isObsoleteCursor(startKey)) {
       page.setCode(RESULT_CODE_INVALID_ARGUMENT)
           .setMessage(
               "pageToken is from a node of an earlier release, and may be in the order of 0.1.0; list again without it");
       return null;
     }
-    return new RunListing(filter, keys, budget, runs).fillPage(startKey, endSlot);
+    byte[] nextKey =
+        listsTimers
+            ? new OverdueListing(filter, budget, runs).fillPage(keys, startKey)
+            : new RunListing(filter, keys, budget, runs).fillPage(startKey, endSlot);
+    runs.finishPage();
+    return nextKey;
   }
 }

@@ -6,16 +6,12 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
-import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_CANCELLED;
 
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.time.PartitionClock;
-import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
-import dev.mailrun.protocol.StepEntry;
-import dev.mailrun.protocol.WaitEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -70,52 +66,12 @@ record RunConditions(ListRuns filter, ScanBudget budget) {
         && (filter.getWaitingFor().isEmpty()
             || description.getOpenWait().getNamesList().contains(filter.getWaitingFor()))
         && (!filter.getOverdue() || isOverdue(run))
-        && (filter.getRetryingStep().isEmpty() || isRetrying(run, filter.getRetryingStep()));
+        && (filter.getRetryingStep().isEmpty()
+            || new RetryingSteps(run, budget).isRetrying(filter.getRetryingStep()));
   }
 
   private boolean isOverdue(Run run) {
     return run.record.getOpenWait().getNamesCount() > 0
         && PartitionClock.toIndexTime(run.record, run.getDeadline()) <= filter.getOverdueAt();
-  }
-
-  /** A step is retrying from the start of its backoff until its next attempt is recorded. */
-  private boolean isRetrying(Run run, String stepName) {
-    int position = run.history.getLength() - 1;
-    if (position < 0 || !(run.record.hasOpenWait() || run.hasHandlerWork())) {
-      return false;
-    }
-    WaitEntry backoff =
-        run.record.hasOpenWait() ? run.record.getOpenWait() : readEntry(run, position).getWait();
-    if (backoff.getRetriedStep().isEmpty()
-        || backoff.getResolution() == WAIT_RESOLUTION_CANCELLED) {
-      return false;
-    }
-    return backoff.getRetriedStep().equals(stepName) || hasFailedAttempt(run, position, stepName);
-  }
-
-  /** A backoff names one of its parallel steps. Their attempts precede it in branch order. */
-  private boolean hasFailedAttempt(Run run, int backoffPosition, String stepName) {
-    int laterBranchIndex = Integer.MAX_VALUE;
-    for (int position = backoffPosition - 1; position >= 0 && laterBranchIndex > 0; position--) {
-      HistoryEntry entry = readEntry(run, position);
-      if (entry.hasMarker()) {
-        continue;
-      }
-      StepEntry attempt = entry.getStep();
-      if (!entry.hasStep() || attempt.getBranchIndex() >= laterBranchIndex) {
-        return false;
-      }
-      if (attempt.getWillRetry() && attempt.getName().equals(stepName)) {
-        return true;
-      }
-      laterBranchIndex = attempt.getBranchIndex();
-    }
-    return false;
-  }
-
-  private HistoryEntry readEntry(Run run, int position) {
-    HistoryEntry entry = run.history.getEntry(position, false);
-    budget.chargeRead(entry.getSerializedSize());
-    return entry;
   }
 }

@@ -134,7 +134,7 @@ final class RunListing {
     } else if (filter.hasStartedBefore() && entry.dueTime() >= filter.getStartedBefore()) {
       group.position = encodePosition(entry.workflow(), Long.MAX_VALUE);
     } else {
-      page.addIndexedRun(entry.runId());
+      page.addIndexedRun(entry.runId(), entry.workflow(), group.status);
       group.position = Arrays.copyOf(group.position, group.position.length + 1);
     }
     return true;
@@ -156,6 +156,7 @@ final class RunListing {
   /** The intersection of the key ranges of one slot and status. */
   private final class StatusGroup {
     private final List<KeyRange> ranges = new ArrayList<>();
+    final RunStatus status;
 
     /** No match below it remains. */
     byte[] position;
@@ -165,6 +166,7 @@ final class RunListing {
 
     StatusGroup(List<byte[]> prefixes, RunStatus status, byte[] position) {
       this.position = position;
+      this.status = status;
       byte[] statusByte = {(byte) status.getNumber()};
       for (byte[] prefix : prefixes) {
         ranges.add(new KeyRange(keys, KeyReader.joinKey(prefix, statusByte)));

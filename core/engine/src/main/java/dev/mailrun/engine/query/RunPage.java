@@ -8,7 +8,10 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RetryingStep;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.WorkflowCounts;
 
 /** Collects or counts the runs that an index yields and that match a filter. */
 final class RunPage {
@@ -19,6 +22,7 @@ final class RunPage {
   private final QueryResult.Builder result;
   private final RunConditions conditions;
   private final boolean countsKeys;
+  private final WorkflowCounts workflowCounts = new WorkflowCounts();
   private long sizeBytes;
 
   RunPage(
@@ -43,9 +47,9 @@ final class RunPage {
   }
 
   /** Takes a run whose labels, status, workflow and start time are known to match. */
-  void addIndexedRun(String runId) {
+  void addIndexedRun(String runId, String workflow, RunStatus status) {
     if (countsKeys) {
-      countRun();
+      countRun(workflow, status);
     } else {
       addIfMatching(runId);
     }
@@ -66,14 +70,26 @@ final class RunPage {
       return;
     }
     if (filter.getCountOnly()) {
-      countRun();
-    } else {
-      result.addRuns(description);
-      sizeBytes += description.getSerializedSize();
+      countRun(description.getWorkflow(), description.getStatus());
+      return;
     }
+    RetryingStep step = new RetryingSteps(run, budget).describeStep(filter.getRetryingStep());
+    if (step != null) {
+      description = builder.setRetryingStep(step).build();
+    }
+    result.addRuns(description);
+    sizeBytes += description.getSerializedSize();
   }
 
-  private void countRun() {
+  /** Completes the result after the last run. */
+  void finishPage() {
+    result.addAllWorkflowCounts(workflowCounts.listCounts());
+  }
+
+  private void countRun(String workflow, RunStatus status) {
+    if (filter.getCountsByWorkflow()) {
+      workflowCounts.addRun(workflow, status);
+    }
     result.setRunCount(result.getRunCount() + 1);
   }
 }

@@ -32,6 +32,12 @@ public final class Run {
   public final Mailbox mailbox;
   public final History history;
 
+  /** The timeouts of waits for events or children since the command began. It is not stored. */
+  public int timeoutCount;
+
+  /** The failed attempts of steps since the command began. It is not stored. */
+  public int stepFailureCount;
+
   public Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.runId = runId;
     this.record = record;

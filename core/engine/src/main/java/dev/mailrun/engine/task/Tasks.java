@@ -34,6 +34,7 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.StepFailures;
 import dev.mailrun.protocol.Task;
 import java.util.List;
 import java.util.function.Consumer;
@@ -263,6 +264,9 @@ public final class Tasks {
       default -> {
         run.history.append(Markers.applyMarker(run, entry, context), List.of(), context.now());
         LastReads.recordStep(run, entry.getStep());
+        if (entry.getStep().hasFailure() && StepFailures.countsAsAttempt(entry.getStep())) {
+          run.stepFailureCount++;
+        }
         DeadLetters.recordDecodeFailure(run, entry.getMarker(), context);
         Scopes.indexRecord(run, entry.getMarker());
       }

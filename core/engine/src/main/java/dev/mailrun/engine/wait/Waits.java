@@ -174,6 +174,9 @@ public final class Waits {
     } else if (resolution == WAIT_RESOLUTION_CANCELLED) {
       run.record.setCancellation(CANCELLATION_DELIVERED);
     }
+    if (resolution == WAIT_RESOLUTION_TIMEOUT && wait.getNamesCount() > 0) {
+      run.timeoutCount++;
+    }
     wait.setResolution(resolution).clearPossibleLagMs().clearTotalCatchUpMs();
     run.history.append(HistoryEntry.newBuilder().setWait(wait), sequences, now);
   }

@@ -18,6 +18,7 @@ import dev.mailrun.protocol.TaskTokens;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.server.environment.NodeMetrics;
+import dev.mailrun.server.environment.WorkflowMetrics;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.transport.EventLoop;
@@ -54,6 +55,7 @@ public final class Dispatcher {
   private static final int LARGE_COMMAND_BYTES = 16 << 10;
 
   private final EventLoop loop;
+  private final WorkflowMetrics workflowMetrics;
   private final TurnScheduler turns;
   private final ReconnectPeriod reconnectPeriod;
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
@@ -73,6 +75,7 @@ public final class Dispatcher {
   private long pendingCommandBytes;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
+  private boolean knowsAllWorkflows;
 
   public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics) {
     this.loop = loop;
@@ -82,6 +85,7 @@ public final class Dispatcher {
     this.pauseRecoveryEndNanos = lastActivityNanos;
     turns.addStage(TurnScheduler.Phase.APPLY, () -> startTurn(loop.getNanoTime()));
     turns.addStage(TurnScheduler.Phase.SEND, this::endTurn);
+    workflowMetrics = metrics.getWorkflows();
     metrics.addGauge("mailrun.workers", "Attached workers", sessions::size);
     metrics.addGauge(
         "mailrun.tasks.assigned",
@@ -348,6 +352,20 @@ public final class Dispatcher {
                 < HEARTBEAT_TIMEOUT_NANOS);
   }
 
+  /**
+   * Returns true if no node of the cluster has had a worker of {@code workflow} for a few seconds.
+   */
+  public boolean hasNoWorker(String workflow) {
+    WorkerPool pool = findPool(workflow);
+    return knowsAllWorkflows
+        && (pool == null || (pool.getSessions().isEmpty() && !pool.hasRemoteWorker));
+  }
+
+  /** Reports that gossip has had the time to tell this node of every hosted workflow. */
+  void onWorkflowsDiscovered() {
+    knowsAllWorkflows = true;
+  }
+
   @Nullable WorkerPool findPool(String workflow) {
     return poolsByWorkflow.get(workflow);
   }
@@ -356,6 +374,7 @@ public final class Dispatcher {
     WorkerPool pool = poolsByWorkflow.get(workflow);
     if (pool == null && poolsByWorkflow.size() < MAX_WORKFLOWS_PER_NODE) {
       pool = new WorkerPool(workflow, starvedPools::add);
+      workflowMetrics.registerHostedWorkflow(workflow);
       poolsByWorkflow.put(workflow, pool);
       for (PartitionDispatcher partition : partitionsById.values()) {
         partition.addWorkflow(pool);

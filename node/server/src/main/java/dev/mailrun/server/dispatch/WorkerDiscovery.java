@@ -65,6 +65,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private List<NodeInfo> nodes = List.of();
   private List<Integer> gossipPeerIds = List.of();
   private int nodeId;
+  private long roundCount;
 
   public WorkerDiscovery(
       EventLoop loop, RandomGenerator random, PeerMessenger messenger, Dispatcher dispatcher) {
@@ -104,12 +105,16 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   private void runRound() {
     loop.schedule(ROUND_NANOS, this::runRound);
+    if (!nodes.isEmpty() && ++roundCount * ROUND_MILLIS > computeDiscoveryMillis()) {
+      dispatcher.onWorkflowsDiscovered();
+    }
     var message = DiscoveryMessage.newBuilder();
     for (WorkerPool pool : dispatcher.listPools()) {
       List<WorkerSighting> sightings = getSightings(pool.workflow);
       sightings.replaceAll(old -> old.toBuilder().setAgeRounds(old.getAgeRounds() + 1).build());
       sightings.removeIf(sighting -> sighting.getAgeRounds() > MAX_AGE_ROUNDS);
       message.addAllSightings(sightings);
+      pool.hasRemoteWorker = sightings.stream().anyMatch(this::isRecent);
       boolean served = dispatcher.hasResponsiveWorker(pool);
       if (served) {
         addLocalSightings(pool, message);
@@ -152,24 +157,33 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   /** Tells {@code pool} the builds that only other nodes have, and asks for those that it needs. */
   private void requestBuilds(WorkerPool pool, List<WorkerSighting> sightings) {
-    int maxHopCount = (DISTANCE_FACTOR - 1) * gossipPeerIds.size();
-    long discoveryMillis = MIN_DISCOVERY_MILLIS + maxHopCount * ROUND_MILLIS;
+
     List<WorkerSighting> remote =
         sightings.stream()
-            .filter(sighting -> sighting.getAgeRounds() * ROUND_MILLIS <= discoveryMillis)
+            .filter(this::isRecent)
             .filter(
                 sighting ->
                     !sighting.getBuildId().isEmpty()
                         && !pool.hasWorker(createBuildFilter(sighting)))
             .toList();
     Set<String> buildIds = remote.stream().map(WorkerSighting::getBuildId).collect(toSet());
-    Set<String> requestedBuildIds = pool.remoteBuilds.update(buildIds, discoveryMillis);
+    Set<String> requestedBuildIds = pool.remoteBuilds.update(buildIds, computeDiscoveryMillis());
     for (WorkerSighting sighting : remote) {
       if (requestedBuildIds.contains(sighting.getBuildId())) {
         var request = DiscoveryMessage.newBuilder().addRequestedBuilds(sighting).build();
         messenger.send(sighting.getNodeId(), PeerChannel.DISPATCH, request);
       }
     }
+  }
+
+  /** Returns the time within which this node learns of a worker at any other. */
+  private long computeDiscoveryMillis() {
+    int maxHopCount = (DISTANCE_FACTOR - 1) * gossipPeerIds.size();
+    return MIN_DISCOVERY_MILLIS + maxHopCount * ROUND_MILLIS;
+  }
+
+  private boolean isRecent(WorkerSighting sighting) {
+    return sighting.getAgeRounds() * ROUND_MILLIS <= computeDiscoveryMillis();
   }
 
   private static Predicate<WorkerSession> createBuildFilter(WorkerSighting sighting) {

@@ -24,6 +24,12 @@ final class WorkerPool {
   final String workflow;
   final FlowGroup flowGroup = new FlowGroup();
   final RemoteBuilds remoteBuilds = new RemoteBuilds();
+
+  /**
+   * Whether another node has recently had a worker. Until the first round of gossip, it may have.
+   */
+  boolean hasRemoteWorker = true;
+
   private final Consumer<WorkerPool> starvationListener;
   private final List<WorkerSession> sessions = new ArrayList<>();
 

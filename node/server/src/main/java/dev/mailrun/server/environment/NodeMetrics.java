@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.slf4j.LoggerFactory;
 
 /** The meters of the data path. Each describes only the partitions that this node leads. */
 public final class NodeMetrics {
@@ -23,6 +25,7 @@ public final class NodeMetrics {
           .toArray(Duration[]::new);
 
   private final MeterRegistry registry;
+  private final WorkflowMetrics workflows;
   private final Timer ackLatency;
   private final Timer decisionLateness;
   private final Timer recordLateness;
@@ -31,8 +34,11 @@ public final class NodeMetrics {
   private final Counter cancellationRetries;
   private final Map<ResultCode, Counter> sendCounters = new EnumMap<>(ResultCode.class);
 
-  public NodeMetrics(MeterRegistry registry) {
+  public NodeMetrics(MeterRegistry registry, EventLoop loop) {
     this.registry = registry;
+    workflows =
+        new WorkflowMetrics(
+            registry, new FailureLog(loop, LoggerFactory.getLogger(FailureLog.class)::warn));
     ackLatency = createTimer("mailrun.send.ack", "From a send's arrival to its answer");
     decisionLateness =
         createTimer("mailrun.timer.lateness", "From a deadline until log time passed it");
@@ -47,6 +53,10 @@ public final class NodeMetrics {
 
   private Counter createCounter(String name, String description, String... tags) {
     return Counter.builder(name).description(description).tags(tags).register(registry);
+  }
+
+  public WorkflowMetrics getWorkflows() {
+    return workflows;
   }
 
   /** Registers a gauge. The registry must be read on the node's loop. */

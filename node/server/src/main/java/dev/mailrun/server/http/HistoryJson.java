@@ -23,7 +23,7 @@ final class HistoryJson {
   /** With {@code export}, it adds the protobuf form, from which a replay gets the exact bytes. */
   static void writePage(JsonGenerator json, QueryResult page, int firstPosition, boolean export)
       throws IOException {
-    RunJson.writeSummary(json, page.getRun());
+    RunJson.writeCommonFields(json, page.getRun());
     json.writeNumberField("generation", page.getRun().getGeneration());
     json.writeBooleanField("historyPurged", page.getRun().getHistoryPurged());
     if (export) {

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.RetryingStep;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunKey;
 import dev.mailrun.protocol.RunStatus;
@@ -22,17 +23,29 @@ final class RunJson {
 
   /** Returns only the fields that {@link #writeSummary} reads. */
   static RunDescription selectSummary(RunDescription run) {
-    return RunDescription.newBuilder()
-        .setRunId(run.getRunId())
-        .setWorkflow(run.getWorkflow())
-        .setStatus(run.getStatus())
-        .setStartedAt(run.getStartedAt())
-        .setClosedAt(run.getClosedAt())
-        .addAllLabels(run.getLabelsList())
+    RunDescription.Builder summary =
+        RunDescription.newBuilder()
+            .setRunId(run.getRunId())
+            .setWorkflow(run.getWorkflow())
+            .setStatus(run.getStatus())
+            .setStartedAt(run.getStartedAt())
+            .setClosedAt(run.getClosedAt())
+            .addAllLabels(run.getLabelsList())
+            .setNoWorker(run.getNoWorker());
+    return (run.hasRetryingStep() ? summary.setRetryingStep(run.getRetryingStep()) : summary)
         .build();
   }
 
   static void writeSummary(JsonGenerator json, RunDescription run) throws IOException {
+    writeCommonFields(json, run);
+    json.writeBooleanField("noWorker", run.getNoWorker());
+    if (run.hasRetryingStep()) {
+      writeRetryingStep(json, run.getRetryingStep());
+    }
+  }
+
+  /** Writes the fields that a page of history has too. */
+  static void writeCommonFields(JsonGenerator json, RunDescription run) throws IOException {
     json.writeStringField("runId", run.getRunId());
     json.writeStringField("workflow", run.getWorkflow());
     writeStatus(json, "status", run.getStatus());
@@ -42,6 +55,17 @@ final class RunJson {
     for (String label : run.getLabelsList()) {
       json.writeStringField(LabelTexts.getName(label), LabelTexts.getValue(label));
     }
+    json.writeEndObject();
+  }
+
+  private static void writeRetryingStep(JsonGenerator json, RetryingStep step) throws IOException {
+    json.writeObjectFieldStart("retryingStep");
+    json.writeStringField("name", step.getName());
+    if (step.hasLastFailure()) {
+      writeFailure(json, step.getLastFailure());
+      json.writeNumberField("failedAt", step.getFailedAt());
+    }
+    writeTime(json, "nextAttemptAt", step.getNextAttemptAt() != 0, step.getNextAttemptAt());
     json.writeEndObject();
   }
 

@@ -1,12 +1,15 @@
 package dev.mailrun.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunSearch;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.WorkflowCount;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -26,7 +29,8 @@ final class RunListRoutes {
   List<Route> getRoutes() {
     return List.of(
         createFilterRoute("/v1/runs", this::listRuns).withPaging(),
-        createFilterRoute("/v1/run-count", this::countRuns));
+        createFilterRoute("/v1/run-count", this::countRuns),
+        createFilterRoute("/v1/workflows", this::countByWorkflow));
   }
 
   private static Route createFilterRoute(String path, Consumer<Exchange> handler) {
@@ -52,17 +56,48 @@ final class RunListRoutes {
   }
 
   private void countRuns(Exchange exchange) {
-    ListRuns filter = parseFilter(exchange).build();
+    answerCount(
+        exchange,
+        parseFilter(exchange).build(),
+        (json, result) -> json.writeNumberField("count", result.getRunCount()));
+  }
+
+  private void countByWorkflow(Exchange exchange) {
+    answerCount(
+        exchange,
+        parseFilter(exchange).setCountsByWorkflow(true).build(),
+        (json, result) -> {
+          json.writeNumberField("count", result.getRunCount());
+          Json.writeList(
+              json, "workflows", result.getWorkflowCountsList(), RunListRoutes::writeWorkflow);
+        });
+  }
+
+  private void answerCount(
+      Exchange exchange, ListRuns filter, Json.ElementWriter<QueryResult> writer) {
     var _ =
         new RunSearch(filter, new ListingQueries(runs, exchange)::executeQuery)
             .countRuns()
             .thenAccept(
                 ResultCallbacks.onQuerySuccess(
-                    exchange, result -> exchange.respond(describeCount(result.getRunCount()))));
+                    exchange,
+                    result ->
+                        exchange.respond(
+                            Response.json(
+                                HttpResponseStatus.OK, json -> writer.write(json, result)))));
   }
 
-  private static Response describeCount(long count) {
-    return Response.json(HttpResponseStatus.OK, json -> json.writeNumberField("count", count));
+  private static void writeWorkflow(JsonGenerator json, WorkflowCount count) throws IOException {
+    json.writeStringField("workflow", count.getWorkflow());
+    json.writeBooleanField("noWorker", count.getNoWorker());
+    for (String status : STATUS_NAMES) {
+      json.writeNumberField(
+          status, count.getCountsByStatusOrDefault(parseStatus(status).getNumber(), 0));
+    }
+  }
+
+  private static RunStatus parseStatus(String name) {
+    return RunStatus.valueOf(RunJson.STATUS_PREFIX + name.toUpperCase(Locale.ROOT));
   }
 
   private static ListRuns.Builder parseFilter(Exchange exchange) {
@@ -72,7 +107,7 @@ final class RunListRoutes {
       if (!STATUS_NAMES.contains(status)) {
         throw Problem.invalidArgument("status is \"" + status + "\"; expected " + STATUS_NAMES);
       }
-      filter.setStatus(RunStatus.valueOf(RunJson.STATUS_PREFIX + status.toUpperCase(Locale.ROOT)));
+      filter.setStatus(parseStatus(status));
     }
     filter.addAllLabels(LabelParser.parseLabels(exchange.getQueryValues("label")));
     parseName(exchange, "workflow", filter::setWorkflow);

@@ -285,6 +285,9 @@ public final class Leadership {
     for (Table index : effects.dueIndexes()) {
       announceEntry(index, run, expiredDeadline);
     }
+    if (effects.activity() != null) {
+      context.metrics().getWorkflows().recordActivity(run.getRunId(), effects.activity());
+    }
     if (effects.closedRun()) {
       reader.onRunClosed(run.getRunId());
     } else if (command.hasCommit() && effects.result().getCode() == ResultCode.RESULT_CODE_OK) {

@@ -303,7 +303,8 @@ public final class RequestHandler {
           } else if (result.hasReceiver() && partitions.getDeliveryGate().isBlocked()) {
             responder.accept(NodeResults.DELIVERIES_BLOCKED);
           } else {
-            session.respond(Response.newBuilder().setId(requestId).setQueryResult(result).build());
+            QueryResult marked = UnhostedWorkflows.markResult(result, dispatcher::hasNoWorker);
+            session.respond(Response.newBuilder().setId(requestId).setQueryResult(marked).build());
           }
         };
     Query admitted = isWaitRefused ? Queries.withWaitMillis(query, 0) : query;

@@ -62,6 +62,30 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/RunCount"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/workflows:
+    get:
+      operationId: countRunsByWorkflow
+      summary: Count the runs that a list would have, by workflow and status
+      x-right: read
+      parameters:
+        - $ref: "#/components/parameters/statusFilter"
+        - $ref: "#/components/parameters/workflowFilter"
+        - $ref: "#/components/parameters/labelFilter"
+        - $ref: "#/components/parameters/waitingForFilter"
+        - $ref: "#/components/parameters/overdueFilter"
+        - $ref: "#/components/parameters/failureTypeFilter"
+        - $ref: "#/components/parameters/retryingStepFilter"
+        - $ref: "#/components/parameters/startedAfterFilter"
+        - $ref: "#/components/parameters/startedBeforeFilter"
+        - $ref: "#/components/parameters/closedAfterFilter"
+        - $ref: "#/components/parameters/closedBeforeFilter"
+      responses:
+        "200":
+          description: The workflows that have a matching run.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WorkflowCounts"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/runs/{runId}:
     put:
       operationId: startRun
@@ -1332,6 +1356,35 @@ components:
       required: [count]
       properties:
         count: {type: integer}
+    WorkflowCounts:
+      type: object
+      required: [count, workflows]
+      properties:
+        count: {type: integer, description: "All matching runs, also those of omitted workflows."}
+        workflows:
+          description: The first 1,000 by name.
+          type: array
+          items:
+            type: object
+            required: [workflow, noWorker, running, parked, cancelling, completed, failed, cancelled]
+            properties:
+              workflow: {type: string}
+              noWorker: {type: boolean, description: No worker hosts the workflow.}
+              running: {type: integer}
+              parked: {type: integer}
+              cancelling: {type: integer}
+              completed: {type: integer}
+              failed: {type: integer}
+              cancelled: {type: integer}
+    RetryingStep:
+      type: object
+      description: Present from the start of a step's backoff until its next attempt is recorded.
+      required: [name, nextAttemptAt]
+      properties:
+        name: {type: string}
+        failure: {$ref: "#/components/schemas/Failure"}
+        failedAt: {type: integer}
+        nextAttemptAt: {type: [integer, "null"], description: Null once the backoff has ended.}
     RunSummary:
       type: object
       required: [runId, workflow, status, startedAt, closedAt]
@@ -1342,6 +1395,8 @@ components:
         startedAt: {type: integer}
         closedAt: {type: [integer, "null"]}
         labels: {$ref: "#/components/schemas/Labels"}
+        noWorker: {type: boolean, description: The run is open and no worker hosts its workflow.}
+        retryingStep: {$ref: "#/components/schemas/RetryingStep"}
     Run:
       type: object
       required:
@@ -1354,6 +1409,8 @@ components:
         startedAt: {type: integer}
         closedAt: {type: [integer, "null"]}
         labels: {$ref: "#/components/schemas/Labels"}
+        noWorker: {type: boolean, description: The run is open and no worker hosts its workflow.}
+        retryingStep: {$ref: "#/components/schemas/RetryingStep"}
         input: {}
         inputBase64: {type: string}
         inputContentType: {type: string}

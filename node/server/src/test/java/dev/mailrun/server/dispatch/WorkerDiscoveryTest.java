@@ -50,7 +50,7 @@ class WorkerDiscoveryTest {
     final int nodeId = nodes.size() + 1;
     final Dispatcher dispatcher =
         new Dispatcher(
-            loop, new TurnScheduler(loop), new NodeMetrics(new CompositeMeterRegistry()));
+            loop, new TurnScheduler(loop), new NodeMetrics(new CompositeMeterRegistry(), loop));
     final WorkerPool pool = dispatcher.getOrCreatePool(WORKFLOW);
     final WorkerDiscovery discovery = new WorkerDiscovery(loop, random, this, dispatcher);
 

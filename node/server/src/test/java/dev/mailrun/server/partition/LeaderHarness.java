@@ -106,7 +106,7 @@ public final class LeaderHarness implements Replica {
           () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis, false));
 
   public LeaderHarness() {
-    var metrics = new NodeMetrics(new CompositeMeterRegistry());
+    var metrics = new NodeMetrics(new CompositeMeterRegistry(), loop);
     partitions =
         new Partitions(
             new PartitionContext(

@@ -71,7 +71,9 @@ final class FakeRun implements RunSource {
             eventCount,
             0,
             deadLetterCount,
-            Map.of());
+            Map.of(),
+            Optional.empty(),
+            false);
     return exists ? Optional.of(run) : Optional.empty();
   }
 

@@ -1,5 +1,11 @@
 package dev.mailrun.sdk.internal.replay;
 
+import static dev.mailrun.protocol.StepFailures.CANCELLATION_TYPE;
+import static dev.mailrun.protocol.StepFailures.CRASH_TYPE;
+import static dev.mailrun.protocol.StepFailures.INTERRUPTION_TYPE;
+import static dev.mailrun.protocol.StepFailures.WITHDRAWAL_TYPE;
+import static dev.mailrun.protocol.StepFailures.countsAsAttempt;
+
 import dev.mailrun.protocol.KeyContext;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.workflow.Step;
@@ -24,10 +30,6 @@ record StepBranch(
     long keyIndex,
     @Nullable KeyContext keyContext,
     int attempt) {
-  private static final String INTERRUPTION_TYPE = "WorkerShutdown";
-  private static final String CANCELLATION_TYPE = "Cancelled";
-  private static final String CRASH_TYPE = "StepCrash";
-  private static final String WITHDRAWAL_TYPE = "StepNotStarted";
 
   boolean matches(String name, long branchIndex) {
     return step.name().equals(name) && index == branchIndex;
@@ -97,15 +99,6 @@ record StepBranch(
             .setFailure(Failures.create(StepFailedException.OUTCOME_UNKNOWN, message))
             .build()
         : startRetriedEntry().setFailure(Failures.create(type, message)).build();
-  }
-
-  /** Returns whether {@code entry} counts toward {@code maxAttempts}. */
-  static boolean countsAsAttempt(StepEntry entry) {
-    String type = entry.getFailure().getType();
-    return !type.equals(INTERRUPTION_TYPE)
-        && !type.equals(CANCELLATION_TYPE)
-        && !type.equals(CRASH_TYPE)
-        && !type.equals(WITHDRAWAL_TYPE);
   }
 
   StepEntry createUnknownOutcome() {

@@ -6,6 +6,7 @@ import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.StepFailures;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -100,7 +101,7 @@ record StepRunner(
     long backoffMillis = 0;
     for (StepBranch branch : branches) {
       if (outcomes[branch.index()].getWillRetry()) {
-        boolean hasFailed = StepBranch.countsAsAttempt(outcomes[branch.index()]);
+        boolean hasFailed = StepFailures.countsAsAttempt(outcomes[branch.index()]);
         retries.add(branch.toNextAttempt(outcomes[branch.index()]));
         backoffMillis = Math.max(backoffMillis, hasFailed ? branch.computeBackoffMillis() : 0);
         reported = reported == null || isCancellable(reported) ? branch : reported;
