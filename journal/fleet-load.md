@@ -254,3 +254,9 @@ These were tried and not kept, except for the 6 ms:
 | Scheduler slices of 0.1 ms for the loop, the log and the readers; also `SCHED_IDLE` for compaction and the compiler | Alternating every 5 s, the median second's p99 was 69, 72 and 75 ms |
 | Checkpoints in fragments between appends (21edbd8, removed in c102b48) | I expected less head-of-line blocking. Alternating every 5 s, the p99 was 27.8 ms without and 28.0 with them, and storms were alike |
 | At most 12, 6, 4 and 2.5 ms of queue delay in storms of 700,000 | Median second's p99 about 72, 57, 52 and 49 ms; handled in about 8, 11, 12 and 19 s. No value meets both targets |
+
+## Twelve aged nodes
+
+**Question.** Do twelve aged nodes of two cores, with disks of 3,000 operations and 125 MiB a second, sustain 40,000 `long` sends/s, with continuous
+backups and through the replacement of a node? One machine of 32 cores cannot answer it: the nodes alone take 24 cores, and they would share one disk.
+The smallest cluster for it has the twelve nodes, two machines for workers, one generator, and five for an S3 store that holds the backups.
