@@ -303,6 +303,7 @@ final class Benchmark {
     var generator =
         new LoadGenerator(plan, clock, dispatcher, population, trackingRuns, workload.seed());
     dispatcher.setMaxBackoff(options.retriesRefused ? options.maxBackoff : null);
+    var faultCommands = new FaultCommands(options.fault, context.findings);
     int cpuEndSecond = options.listPartEndSeconds().getFirst();
     generator.generateLoad(
         timeline,
@@ -320,9 +321,11 @@ final class Benchmark {
             // Two seconds apart, so that each is measured alone.
             fanOuts.get(index).sendIfDue(second - plan.warmupSeconds() - 2 * index);
           }
+          faultCommands.startDueCommand(second - plan.warmupSeconds());
           printLoadProgress(second, generator.getOpenCount());
         });
     generator.drainRequests(context.timeout);
+    faultCommands.checkExitCodes(context.timeout);
     clusterMeters.forEach((name, meter) -> context.summary.addMaximum(name, meter.getUsage()));
     nodeMeter.addUsage(context.summary);
     context.summary.addCount("cpu.generator", generatorCpu.getUsage());
@@ -366,7 +369,10 @@ final class Benchmark {
     timeline.addSeries(summary, plan.warmupSeconds());
     hotTimeline.addTotals(summary, "hot.", plan.warmupSeconds(), plan.getTotalSeconds());
     stormMeters.forEach(meter -> meter.summarize(timeline, summary));
-    if (!options.splitOffsets.isEmpty()) {
+    if (options.fault.startOffset != null) {
+      summary.addMaximum(Summary.FAULT_SECONDS, options.fault.duration.toSeconds());
+    }
+    if (options.listPartEndSeconds().size() > 1) {
       timeline.addParts(summary, plan.warmupSeconds(), options.listPartEndSeconds());
     }
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that describe the load. Runs and rates are totals over all shards. */
@@ -174,6 +175,8 @@ final class LoadOptions {
       description = "Also report the parts of the measured phase between these times.")
   List<Duration> splitOffsets = new ArrayList<>();
 
+  @Mixin FaultOptions fault = new FaultOptions();
+
   @Option(
       names = "--surge-rate",
       paramLabel = "N",
@@ -300,6 +303,10 @@ final class LoadOptions {
     for (int second : listStormSeconds()) {
       requireRange("--storm-at in seconds", second, 0, duration.toSeconds() - 1);
     }
+    fault.validate(duration);
+    if (fault.startOffset != null && !splitOffsets.isEmpty()) {
+      throw new IllegalArgumentException("--fault-at excludes --split-at");
+    }
     long previousSecond = 0;
     for (Duration offset : splitOffsets) {
       requireRange(
@@ -347,7 +354,8 @@ final class LoadOptions {
 
   /** Returns the end of each part of the measured phase, from the start of the warm-up. */
   List<Integer> listPartEndSeconds() {
-    return Stream.concat(splitOffsets.stream(), Stream.of(duration))
+    return Stream.of(splitOffsets, fault.listSplitOffsets(), List.of(duration))
+        .flatMap(List::stream)
         .map(offset -> (int) (warmup.toSeconds() + offset.toSeconds()))
         .toList();
   }

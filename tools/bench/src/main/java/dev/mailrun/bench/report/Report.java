@@ -16,6 +16,8 @@ import org.HdrHistogram.Histogram;
 public final class Report {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final String DATA_FIELD = "data";
+  private static final List<String> FAULT_PART_ROWS =
+      List.of("beforeFault", "failover", "duringFault", "afterFault");
 
   /** A group of threads that uses less has no row. */
   private static final long MIN_THREAD_NANOS_PER_SEND = 200;
@@ -31,7 +33,9 @@ public final class Report {
       addCounts("setup", "liveRuns", "startsPerSecond");
       addStream("", "sends");
       for (int index = 0; hasPart(index); index++) {
-        addStream(Summary.formatPartName(index) + ".", Summary.formatPartName(index));
+        String name = Summary.formatPartName(index);
+        boolean hasFault = summary.getMaximum(Summary.FAULT_SECONDS) > 0;
+        addStream(name + ".", hasFault ? FAULT_PART_ROWS.get(index) : name);
       }
       addBacklog();
       addResourceUsage();

@@ -44,6 +44,9 @@ public final class Summary {
       List<Second> seconds,
       List<String> findings) {}
 
+  /** Names a maximum that is present if the parts of the measured phase are those of a fault. */
+  public static final String FAULT_SECONDS = "fault.seconds";
+
   static final String REFUSAL_PREFIX = "refused.";
 
   private static final int VERSION = 2;

@@ -70,6 +70,21 @@ class ReportTest {
   }
 
   @Test
+  void namesThePartsOfAFaultAfterAMerge() throws IOException {
+    var timeline = new Timeline(4);
+    timeline.recordAck(1, false, 900_000);
+    timeline.recordAck(3, false, 2_000);
+    Summary summary = summarize(timeline, 0);
+    timeline.addParts(summary, 0, List.of(1, 2, 3, 4));
+    summary.addMaximum(Summary.FAULT_SECONDS, 2);
+    Path file = Files.writeString(directory.resolve("shard.json"), formatJson(summary));
+
+    JsonNode report = new ObjectMapper().readTree(formatJson(Report.mergeFiles(List.of(file))));
+    assertThat(report.at("/failover.ackMs/max").asDouble()).isCloseTo(900, withinPercentage(1));
+    assertThat(report.at("/afterFault.ackMs/max").asDouble()).isCloseTo(2, withinPercentage(1));
+  }
+
+  @Test
   void carriesBacklogButNoLatencyOutOfTheWarmup() {
     var timeline = new Timeline(4);
     timeline.recordHandling(500_000, 2_500_000);
