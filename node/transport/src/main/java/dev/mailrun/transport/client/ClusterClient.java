@@ -90,12 +90,6 @@ public final class ClusterClient {
   /** One partition without a leader may hold this fraction of the pending calls. */
   private static final int PARTITION_SHARE_DIVISOR = 4;
 
-  /** Each answer earns one token, so retries add at most a tenth to a sustained overload. */
-  private static final int OVERLOAD_RETRY_COST = 10;
-
-  private static final int MAX_RETRY_TOKENS = 1_000 * OVERLOAD_RETRY_COST;
-  private static final int FAILOVER_RETRY_TOKENS_PER_CALL = 8 * OVERLOAD_RETRY_COST;
-
   private final EventLoop loop;
   private final RandomGenerator random;
   private final Settings settings;
@@ -104,12 +98,10 @@ public final class ClusterClient {
   private final Set<Operation> pendingOperations = new LinkedHashSet<>();
   private final SendFailures sendFailures;
   private final SendSequencer sequencer;
-  private final List<CommandWindow> windowsByPartitionIndex = new ArrayList<>();
   private final CommandWindow windowWithoutMap = new CommandWindow();
   private @Nullable Runnable onIdle;
   private int pendingCount;
   private long pendingBytes;
-  private int retryTokens = MAX_RETRY_TOKENS;
   private boolean closed;
 
   /** {@code random} generates reference IDs, so its sequence must be unique to this client. */
@@ -224,15 +216,8 @@ public final class ClusterClient {
   }
 
   private CommandWindow getWindow(int slot) {
-    RoutingTable table = router.getTable();
-    if (table == null) {
-      return windowWithoutMap;
-    }
-    int index = table.getPartitionIndex(slot);
-    while (windowsByPartitionIndex.size() <= index) {
-      windowsByPartitionIndex.add(new CommandWindow());
-    }
-    return windowsByPartitionIndex.get(index);
+    Route route = router.findRoute(slot);
+    return route == null ? windowWithoutMap : route.window;
   }
 
   /**
@@ -436,8 +421,7 @@ public final class ClusterClient {
           RESULT_CODE_UNAUTHENTICATED ->
           complete(operation, response);
       default -> {
-        retryTokens += retryTokens < MAX_RETRY_TOKENS ? 1 : 0;
-        getWindow(operation.slot).recordAnswer();
+        router.recordAnswer(operation);
         router.confirmLeader(operation);
         if (code == ResultCode.RESULT_CODE_OK
             && operation.inDoubt
@@ -464,17 +448,10 @@ public final class ClusterClient {
         : response.getResult().getMessage();
   }
 
-  /** The calls that waited for a new leader are a burst that ends, so they earn retries. */
-  void handleLeaderChange() {
-    retryTokens = Math.max(retryTokens, pendingCount * FAILOVER_RETRY_TOKENS_PER_CALL);
-  }
-
   private void handleOverload(Operation operation, Response response) {
-    // Only a leader gives this answer.
-    router.recordLeader(operation);
-    if (retryTokens >= OVERLOAD_RETRY_COST
-        && (operation.attemptCount <= ATTEMPTS_WITHOUT_BACKOFF || router.isFailingOver())) {
-      retryTokens -= OVERLOAD_RETRY_COST;
+    // Only a leader gives this answer, so the operations that wait for one need not wait longer.
+    router.confirmLeader(operation);
+    if (router.takeRetry(operation)) {
       operation.lastFailure = getMessage(response);
       backOff(operation);
       return;

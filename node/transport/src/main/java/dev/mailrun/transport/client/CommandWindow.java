@@ -23,9 +23,17 @@ final class CommandWindow {
 
   boolean isFull(long nowNanos) {
     if (nowNanos - lastRefusalNanos > LIMIT_DURATION_NANOS) {
-      limit = Double.POSITIVE_INFINITY;
+      removeLimit();
     }
     return pendingCount >= limit;
+  }
+
+  void removeLimit() {
+    limit = Double.POSITIVE_INFINITY;
+  }
+
+  int getPendingCount() {
+    return pendingCount;
   }
 
   void addCommand() {

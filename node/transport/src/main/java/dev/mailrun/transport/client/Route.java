@@ -24,6 +24,8 @@ final class Route {
   private static final long ANSWER_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   final SequencedSet<Operation> waitingOperations = new LinkedHashSet<>();
+  final CommandWindow window = new CommandWindow();
+  final RetryBudget retries = new RetryBudget();
   int targetNodeId;
 
   /** The node that last answered as the leader, or 0. */
@@ -61,6 +63,16 @@ final class Route {
     long intervalNanos = probeIntervalNanos;
     probeIntervalNanos = Math.min(intervalNanos * 5 / 4, MAX_PROBE_INTERVAL_NANOS);
     return intervalNanos;
+  }
+
+  void changeLeader(int nodeId, long nowNanos) {
+    if (confirmedNodeId != 0) {
+      // The window counts no queries, which only the queue of a suspended route shows.
+      int pendingCount = Math.max(window.getPendingCount(), waitingOperations.size());
+      retries.recordLeaderChange(pendingCount, nowNanos);
+      window.removeLimit();
+    }
+    confirmedNodeId = nodeId;
   }
 
   /** Records that a leader has answered, and returns whether the route was suspended. */

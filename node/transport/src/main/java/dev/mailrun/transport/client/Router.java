@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class Router implements NodeConnection.Listener {
   private static final long MAP_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** The time in which a new leader works off the calls that waited for it. */
-  private static final long FAILOVER_BACKLOG_NANOS = MILLISECONDS.toNanos(3_000);
-
   private final EventLoop loop;
   private final RandomGenerator random;
   private final ClusterClient.Settings settings;
@@ -48,7 +45,6 @@ final class Router implements NodeConnection.Listener {
   private String lastConnectionFailure = "";
   private ByteString nodeHello = ByteString.EMPTY;
   private int refreshCount;
-  private long failoverEndNanos;
   private boolean refreshThrottled;
   private boolean closed;
 
@@ -62,7 +58,6 @@ final class Router implements NodeConnection.Listener {
     this.settings = settings;
     this.replacementDetector = new ClusterReplacementDetector(settings.seedAddresses());
     this.client = client;
-    this.failoverEndNanos = loop.getNanoTime();
     this.pool = new ConnectionPool(context, this::createHello, this);
     this.watcher = new NodeWatcher(loop, pool, this);
     this.refreshCount = random.nextInt(Short.MAX_VALUE);
@@ -70,11 +65,6 @@ final class Router implements NodeConnection.Listener {
 
   @Nullable RoutingTable getTable() {
     return table;
-  }
-
-  /** Returns whether some partition has just changed its leader. */
-  boolean isFailingOver() {
-    return loop.getNanoTime() - failoverEndNanos < 0;
   }
 
   String getLastConnectionFailure() {
@@ -107,16 +97,19 @@ final class Router implements NodeConnection.Listener {
     }
   }
 
-  /** Notes a change of leader, without releasing the operations that wait for one. */
-  void recordLeader(Operation operation) {
+  /** Records that a leader has executed {@code operation}. */
+  void recordAnswer(Operation operation) {
     Route route = findRoute(operation.slot);
-    if (route != null && route.confirmedNodeId != operation.lastNodeId) {
-      if (route.confirmedNodeId != 0) {
-        failoverEndNanos = loop.getNanoTime() + FAILOVER_BACKLOG_NANOS;
-        client.handleLeaderChange();
-      }
-      route.confirmedNodeId = operation.lastNodeId;
+    if (route != null) {
+      route.window.recordAnswer();
+      route.retries.recordAnswer();
     }
+  }
+
+  /** Returns whether {@code operation}, which an overloaded leader has refused, may retry. */
+  boolean takeRetry(Operation operation) {
+    Route route = findRoute(operation.slot);
+    return route != null && route.retries.takeRetry(operation.attemptCount, loop.getNanoTime());
   }
 
   /** Records that the last attempt of {@code operation} was answered by a leader. */
@@ -125,7 +118,9 @@ final class Router implements NodeConnection.Listener {
     if (route == null) {
       return;
     }
-    recordLeader(operation);
+    if (route.confirmedNodeId != operation.lastNodeId) {
+      route.changeLeader(operation.lastNodeId, loop.getNanoTime());
+    }
     if (route.resume()) {
       route.targetNodeId = operation.lastNodeId;
       List.copyOf(route.waitingOperations).forEach(this::dispatch);
@@ -177,7 +172,7 @@ final class Router implements NodeConnection.Listener {
     }
   }
 
-  private @Nullable Route findRoute(int slot) {
+  @Nullable Route findRoute(int slot) {
     return table == null ? null : routes.get(table.getPartitionIndex(slot));
   }
 

@@ -31,6 +31,7 @@ import dev.mailrun.protocol.TerminateRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -336,6 +337,73 @@ class ClusterClientTest {
     }
 
     assertThat(second.requests.size()).isLessThan(10_000);
+  }
+
+  /** Puts the run {@code "run"} on nodes 1 and 2, and returns a send to a run on nodes 3 and 4. */
+  private Command splitPartition() {
+    int splitSlot = Slots.computeSlot("run") + 1;
+    var map = FakeCluster.createMap(1, List.of(1, 2, 3, 4)).toBuilder().clearPartitions();
+    map.addPartitionsBuilder().setId(1).setEndSlot(splitSlot).addAllReplicaNodeIds(List.of(1, 2));
+    map.addPartitionsBuilder()
+        .setId(2)
+        .setFirstSlot(splitSlot)
+        .setEndSlot(Slots.COUNT)
+        .addAllReplicaNodeIds(List.of(3, 4));
+    cluster.map = map.build();
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> SEND.toBuilder().setRunId("other" + index).build())
+        .filter(send -> Slots.computeSlot(send.getRunId()) >= splitSlot)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void changesOfAnotherPartitionsLeaderDoNotProlongRetries() {
+    Command otherSend = splitPartition();
+    connect();
+    first.answerWith(RESULT_CODE_OVERLOADED);
+    submitSends(100);
+
+    for (int step = 0; step < 20; step++) {
+      int leaderId = 3 + step % 2;
+      cluster.getNode(leaderId).answerWith(RESULT_CODE_ACCEPTED);
+      cluster.getNode(7 - leaderId).redirectTo(leaderId);
+      client.submit(otherSend, TIMEOUT_NANOS, result -> {});
+      cluster.advanceMillis(20);
+    }
+
+    assertThat(results).hasSize(100).containsOnly(RESULT_CODE_OVERLOADED);
+    assertThat(first.requests).hasSize(400);
+  }
+
+  @Test
+  void overloadOfOnePartitionLeavesAnotherItsRetries() {
+    Command otherSend = splitPartition();
+    connect();
+    first.answerWith(RESULT_CODE_OVERLOADED);
+    submitSends(5_000);
+    cluster.advanceMillis(500);
+    results.clear();
+    third.responder =
+        request ->
+            FakeCluster.answer(
+                third.requests.size() == 1 ? RESULT_CODE_OVERLOADED : RESULT_CODE_ACCEPTED);
+
+    submit(otherSend);
+    cluster.advanceMillis(500);
+
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void sendsDoNotWaitForALeaderThatAnswersOverloaded() {
+    connect();
+    first.kill();
+    second.answerWith(RESULT_CODE_OVERLOADED);
+    submitSends(5_000);
+    cluster.advanceMillis(3_000);
+
+    assertThat(results).hasSize(5_000).containsOnly(RESULT_CODE_OVERLOADED);
   }
 
   @Test
