@@ -8,7 +8,8 @@ import dev.mailrun.engine.item.InlineLimits;
  *
  * @param inline must be equal on all nodes of a cluster
  * @param queueCapacity the runs that one queue of a leader keeps in memory; at least 2
- * @param maxCommandCount the most commands of clients that are admitted at once
+ * @param maxCommandCount the most commands of clients that are admitted in the order of arrival. As
+ *     many again are reserved for connections that got less than an equal share
  * @param maxQueryCount the queries that are admitted at once, without long polls
  * @param maxLongPollCount the queries that may wait for a run to close
  * @param readBudgetBytes the heap for values that were read from the store and are still in use

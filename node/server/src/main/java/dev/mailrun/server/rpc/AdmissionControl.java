@@ -1,5 +1,7 @@
 package dev.mailrun.server.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.server.environment.NodeLimits;
@@ -12,9 +14,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the client requests that a node holds, and so its memory and its queueing delay. Commits,
  * timeouts and purges do not pass through it: they drain the system, and have bounds of their own.
+ *
+ * <p>Commands are admitted in the order of arrival up to a limit, which one connection can fill.
+ * Beyond it there is a reserve, of which each connection that has lately sent a command gets an
+ * equal share. So no connection starves, whatever the order in which their frames are read. See
+ * journal/zone-return.md.
  */
 public final class AdmissionControl {
-  private static final long MAX_COMMAND_BYTES = 32 << 20;
+  private static final long SHARED_BYTES = 24 << 20;
+  private static final long RESERVED_BYTES = 8 << 20;
+
+  /** A connection is active for one to two periods, which exceeds a client's longest backoff. */
+  private static final long ACTIVITY_PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
   private final NodeLimits limits;
   private final CommandLimit commandLimit;
@@ -22,12 +33,17 @@ public final class AdmissionControl {
   private long commandBytes;
   private int readCount;
   private int waitingReadCount;
+  private long period;
+  private long periodStartNanos;
+  private int activeCount;
+  private int previousActiveCount;
 
   public AdmissionControl(PartitionContext context) {
     EventLoop loop = context.loop();
     limits = context.limits();
     commandLimit = new CommandLimit(limits.maxCommandCount(), loop.getNanoTime());
-    context.turns().addStage(Phase.SEND, () -> commandLimit.recordTurn(loop.getNanoTime()));
+    periodStartNanos = loop.getNanoTime();
+    context.turns().addStage(Phase.SEND, () -> recordTurn(loop.getNanoTime()));
     context
         .metrics()
         .addGauge("mailrun.admission.limit", "Commands admitted at once", commandLimit::getLimit);
@@ -45,20 +61,48 @@ public final class AdmissionControl {
             () -> waitingReadCount);
   }
 
+  private void recordTurn(long nowNanos) {
+    commandLimit.recordTurn(nowNanos);
+    if (nowNanos - periodStartNanos >= ACTIVITY_PERIOD_NANOS) {
+      periodStartNanos = nowNanos;
+      period++;
+      previousActiveCount = activeCount;
+      activeCount = 0;
+    }
+  }
+
   /** Returns the refusal, or null if the caller must later call {@link #releaseCommand}. */
-  @Nullable CommandResult admitCommand(Command command) {
-    if (!commandLimit.admitCommand(commandCount) || commandBytes >= MAX_COMMAND_BYTES) {
+  @Nullable CommandResult admitCommand(AdmissionAccount account, Command command) {
+    if (account.lastActivePeriod != period) {
+      account.lastActivePeriod = period;
+      activeCount++;
+    }
+    commandLimit.recordArrival(commandCount);
+    int limit = commandLimit.getLimit();
+    if (!hasRoom(account.commandCount, commandCount, limit, limit)
+        || !hasRoom(account.commandBytes, commandBytes, SHARED_BYTES, RESERVED_BYTES)) {
       return NodeResults.OVERLOADED;
     }
-    commandCount++;
-    commandBytes += command.getSerializedSize();
+    countCommand(account, 1, command.getSerializedSize());
     return null;
   }
 
-  void releaseCommand(int sizeBytes) {
+  private boolean hasRoom(long ownAmount, long totalAmount, long limit, long reserve) {
+    return totalAmount < limit
+        || (totalAmount < limit + reserve
+            && ownAmount * Math.max(activeCount, previousActiveCount) < reserve);
+  }
+
+  void releaseCommand(AdmissionAccount account, int sizeBytes) {
     commandLimit.recordAnswer();
-    commandCount--;
-    commandBytes -= sizeBytes;
+    countCommand(account, -1, -sizeBytes);
+  }
+
+  private void countCommand(AdmissionAccount account, int countChange, int bytesChange) {
+    account.commandCount += countChange;
+    account.commandBytes += bytesChange;
+    commandCount += countChange;
+    commandBytes += bytesChange;
   }
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */

@@ -50,6 +50,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private final Dispatcher dispatcher;
   private final Map<Long, QueryExecution> queriesByRequestId = new LinkedHashMap<>();
   private final Set<Runnable> writableListeners = new LinkedHashSet<>();
+  private final AdmissionAccount admissionAccount = new AdmissionAccount();
   private @Nullable Connection connection;
   private @Nullable Connection dialBack;
   private @Nullable WorkerSession worker;
@@ -86,6 +87,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       isHandshakePending = false;
       dispatcher.addPendingHandshakes(-1);
     }
+  }
+
+  AdmissionAccount getAdmissionAccount() {
+    return admissionAccount;
   }
 
   Set<Permission> getPermissions() {

@@ -42,10 +42,9 @@ final class CommandLimit {
     return Math.max(meanAnswerCount, MIN_LIMIT);
   }
 
-  /** Returns whether a command is admitted behind {@code queuedCount} others. */
-  boolean admitCommand(int queuedCount) {
+  /** Records a command that arrives behind {@code queuedCount} others. */
+  void recordArrival(int queuedCount) {
     isCongested |= queuedCount >= getOverloadLimit();
-    return queuedCount < getLimit();
   }
 
   void recordAnswer() {

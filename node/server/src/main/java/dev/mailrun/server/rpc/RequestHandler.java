@@ -182,19 +182,20 @@ public final class RequestHandler {
       Consumer<CommandResult> callback) {
     Command.KindCase kind = command.getKindCase();
     int sizeBytes = command.getSerializedSize();
+    AdmissionAccount account = session.getAdmissionAccount();
     long arrivalNanos = session.getLastFrameNanos();
     boolean isDelivery = OutboxCommands.isOutboxCommand(command);
     CommandHandler handler = CommandHandlers.getHandler(kind);
     CommandResult refusal =
         handler.addsData(command) && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
-            : admission.admitCommand(command);
+            : admission.admitCommand(account, command);
     if (refusal != null) {
       recordSend(kind, refusal, 0);
       return refusal;
     }
     if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
-      admission.releaseCommand(sizeBytes);
+      admission.releaseCommand(account, sizeBytes);
       return NodeResults.DELIVERIES_BLOCKED;
     }
     clientCommandCount += isDelivery ? 0 : 1;
@@ -203,7 +204,7 @@ public final class RequestHandler {
         command,
         result -> {
           long latencyNanos = context.loop().getNanoTime() - arrivalNanos;
-          admission.releaseCommand(sizeBytes);
+          admission.releaseCommand(account, sizeBytes);
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           }

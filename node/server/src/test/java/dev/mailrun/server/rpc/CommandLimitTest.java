@@ -62,7 +62,8 @@ class CommandLimitTest {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
       nowMillis += 10;
       for (int count = 0; count < arrivalsPerTurn; count++) {
-        if (limit.admitCommand(queuedCount)) {
+        limit.recordArrival(queuedCount);
+        if (queuedCount < limit.getLimit()) {
           queuedCount++;
         } else {
           refusalCount++;
