@@ -101,6 +101,8 @@ enum Scenario {
   NO_WORKER_PATH(ImpairedNodeScenarios::blockWorkers, ImpairedNodeScenarios::drawShape),
   NO_PEER_PATH(ImpairedNodeScenarios::blockOnePeer, ImpairedNodeScenarios::drawShape),
   EQUALLY_SLOW(ImpairedNodeScenarios::slowAllNodes, ImpairedNodeScenarios::drawShape),
+  ZONE_RETURN(ZoneScenarios::cutAndReturn, ZoneScenarios::drawShape),
+  ZONE_OVERLOAD(ZoneScenarios::returnBesideOverload, ZoneScenarios::drawOverloadShape),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),
@@ -127,6 +129,7 @@ enum Scenario {
                           !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
                   .filter(scenario -> scenario != CHILD_POLICIES)
+                  .filter(scenario -> scenario != ZONE_RETURN && scenario != ZONE_OVERLOAD)
                   .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(

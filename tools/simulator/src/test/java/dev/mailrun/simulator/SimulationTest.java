@@ -76,6 +76,12 @@ class SimulationTest {
     runSeeds(_ -> scenario, 10);
   }
 
+  @ParameterizedTest
+  @EnumSource(from = "ZONE_RETURN", to = "ZONE_OVERLOAD")
+  void sendsAreServedThroughTheLossAndReturnOfAZone(Scenario scenario) {
+    assertThat(runSeeds(_ -> scenario, 6)).containsKey("zone.served");
+  }
+
   @Test
   void sustainedRaceHasBothOutcomes() {
     Map<String, Long> counters = runSeeds(_ -> Scenario.SUSTAINED_RACE, 2);

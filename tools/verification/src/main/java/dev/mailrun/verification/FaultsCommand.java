@@ -98,8 +98,11 @@ final class FaultsCommand implements Callable<Integer> {
     WorkloadSettings settings = workloadOptions.createSettings();
     int workerCount = workloadOptions.getWorkerCount();
     boolean proxied = kinds.stream().anyMatch(FaultKind::needsProxy);
+    // Each of three nodes has a replica of every group, and so stands for a zone without a label.
+    boolean hasZones = nodeCount > 3 && kinds.contains(FaultKind.CUT_ZONE);
     var layout =
-        new LocalCluster.Layout(directory.getPath(), nodeCount, basePort, serverOptions, proxied);
+        new LocalCluster.Layout(
+            directory.getPath(), nodeCount, basePort, serverOptions, proxied, hasZones);
     Launcher launcher = directory.createLauncher();
     Path trace = directory.getTraceDirectory();
     try (var cluster = new LocalCluster(launcher, layout);

@@ -75,6 +75,13 @@ public record ClusterShape(
     return shape.copyWith(0, List.copyOf(hostIds), shape.limits);
   }
 
+  /** Draws three zones of one or three nodes. */
+  public static ClusterShape drawWithZones(RandomGenerator random) {
+    ClusterShape shape =
+        draw(random, random.nextBoolean() ? 3 : 9, 3, PartitionEngine.DEFAULT_POLICY);
+    return shape.copyWith(3, shape.hostIds, shape.limits);
+  }
+
   public ClusterShape withLimits(DrawnLimits newLimits) {
     return copyWith(zoneCount, hostIds, newLimits);
   }

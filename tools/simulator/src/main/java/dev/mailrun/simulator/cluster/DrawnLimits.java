@@ -21,6 +21,18 @@ public record DrawnLimits(NodeLimits node, long runCacheBytes, long maxBacklogBy
           NodeConfig.Resources.DEFAULT.runCacheBytes(),
           ReplicationSettings.DEFAULT.apply().maxBacklogBytes());
 
+  public DrawnLimits withMaxCommandCount(int count) {
+    var limits =
+        new NodeLimits(
+            node.inline(),
+            node.queueCapacity(),
+            count,
+            node.maxQueryCount(),
+            node.maxLongPollCount(),
+            node.readBudgetBytes());
+    return new DrawnLimits(limits, runCacheBytes, maxBacklogBytes);
+  }
+
   static DrawnLimits draw(RandomGenerator random) {
     NodeLimits node = PRODUCTION.node;
     var inline =

@@ -19,6 +19,7 @@ final class DelayTable {
 
   private final FaultSchedule schedule;
   private final Map<Delay, Histogram> healthyHistograms = new EnumMap<>(Delay.class);
+  private final Histogram zoneReturnSends = new Histogram(3);
   private final Map<Delay, Sample> longestSamples = new EnumMap<>(Delay.class);
   private final Map<Cell, Long> faultMaxima = new HashMap<>();
   private final Map<Integer, Long> violationCountsByFault = new HashMap<>();
@@ -31,6 +32,9 @@ final class DelayTable {
     long delayMillis = Math.max(0, endMillis - startMillis);
     longestSamples.merge(
         delay, new Sample(delayMillis, startMillis, runId), DelayTable::pickLonger);
+    if (delay == Delay.SEND && schedule.isActiveAt(Fault.Scope.RETURN, startMillis)) {
+      zoneReturnSends.recordValue(delayMillis);
+    }
     int faultIndex = schedule.findFault(startMillis, endMillis);
     if (faultIndex == FaultSchedule.NO_FAULT) {
       getHealthyHistogram(delay).recordValue(delayMillis);
@@ -50,7 +54,13 @@ final class DelayTable {
     return healthyHistograms.computeIfAbsent(delay, _ -> new Histogram(3));
   }
 
+  /** Returns the delays of the sends that began while a zone returned. */
+  Histogram getZoneReturnSends() {
+    return zoneReturnSends;
+  }
+
   void addAll(DelayTable other) {
+    zoneReturnSends.add(other.zoneReturnSends);
     other.healthyHistograms.forEach((delay, added) -> getHealthyHistogram(delay).add(added));
     other.longestSamples.forEach(
         (d, added) -> longestSamples.merge(d, added, DelayTable::pickLonger));
@@ -76,6 +86,11 @@ final class DelayTable {
               Instant.ofEpochMilli(longest.startMillis()),
               longest.runId());
         });
+    if (zoneReturnSends.getTotalCount() > 0) {
+      output.printf(
+          "%,d sends while a zone returned: p99 %d ms%n",
+          zoneReturnSends.getTotalCount(), zoneReturnSends.getValueAtPercentile(99));
+    }
     if (!schedule.faults().isEmpty()) {
       printFaults(output);
     }

@@ -47,7 +47,9 @@ record FaultSchedule(List<Fault> faults) {
           case SEND -> FAILOVER_LIMIT_MILLIS;
           case DECISION, CLOCK_LAG -> HEALTHY_DECISION_LIMIT_MILLIS;
           case HANDLER, COMPLETION ->
-              isWorkerFrozenAt(startMillis) ? TASK_MOVE_LIMIT_MILLIS : RECOVERY_LIMIT_MILLIS;
+              isActiveAt(Fault.Scope.WORKER, startMillis)
+                  ? TASK_MOVE_LIMIT_MILLIS
+                  : RECOVERY_LIMIT_MILLIS;
           case STORM_HANDLER -> NO_LIMIT;
         };
     if (allowedMillis == NO_LIMIT) {
@@ -75,19 +77,16 @@ record FaultSchedule(List<Fault> faults) {
       // Sends have no promised limit here: a node with a full disk may refuse them.
       case MINORITY, CLIENTS ->
           (delay == Delay.SEND ? fromEndMillis : fromStartMillis) + RECOVERY_LIMIT_MILLIS;
+      case ZONE -> fromStartMillis + RECOVERY_LIMIT_MILLIS;
       case MAJORITY -> fromEndMillis + RECOVERY_LIMIT_MILLIS;
-      case NONE, WORKER -> 0;
+      case NONE, RETURN, WORKER -> 0;
       case WORKERS -> needsWorker ? fromEndMillis + RECOVERY_LIMIT_MILLIS : 0;
     };
   }
 
-  private boolean isWorkerFrozenAt(long millis) {
+  boolean isActiveAt(Fault.Scope scope, long millis) {
     return faults.stream()
-        .anyMatch(
-            f ->
-                f.scope() == Fault.Scope.WORKER
-                    && f.startMillis() <= millis
-                    && millis <= f.endMillis());
+        .anyMatch(f -> f.scope() == scope && f.startMillis() <= millis && millis <= f.endMillis());
   }
 
   private static boolean hasEffectAt(Fault fault, long millis) {

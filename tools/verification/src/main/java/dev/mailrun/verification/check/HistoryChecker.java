@@ -26,6 +26,7 @@ import org.HdrHistogram.Histogram;
  */
 public final class HistoryChecker {
   private static final long HEALTHY_DECISION_P99_MILLIS = 100;
+  private static final long ZONE_RETURN_SEND_P99_MILLIS = 100;
 
   /** Bounds memory to this many shards, whatever the number of cores. */
   private static final int MAX_CONCURRENT_SHARD_COUNT = 8;
@@ -113,14 +114,23 @@ public final class HistoryChecker {
     if (findings.getCheckCount(Promise.PROGRESS) == 0) {
       findings.expect(Promise.PROGRESS, false, "all runs", () -> "the trace is empty");
     }
-    Histogram decisions = delays.getHealthyHistogram(Delay.DECISION);
-    if (settings.enforcesTimeLimits() && decisions.getTotalCount() > 0) {
-      long p99Millis = decisions.getValueAtPercentile(99);
+    checkP99(
+        Promise.TIMER_LATENESS,
+        delays.getHealthyHistogram(Delay.DECISION),
+        HEALTHY_DECISION_P99_MILLIS,
+        "decision p99 outside faults");
+    checkP99(
+        Promise.ZONE_RETURN,
+        delays.getZoneReturnSends(),
+        ZONE_RETURN_SEND_P99_MILLIS,
+        "send p99 while a zone returned");
+  }
+
+  private void checkP99(Promise promise, Histogram delayMillis, long limitMillis, String label) {
+    if (settings.enforcesTimeLimits() && delayMillis.getTotalCount() > 0) {
+      long p99Millis = delayMillis.getValueAtPercentile(99);
       findings.expect(
-          Promise.TIMER_LATENESS,
-          p99Millis <= HEALTHY_DECISION_P99_MILLIS,
-          "all runs",
-          () -> "decision p99 outside faults is " + p99Millis + " ms");
+          promise, p99Millis <= limitMillis, "all runs", () -> label + " is " + p99Millis + " ms");
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.mailrun.verification.check;
 
+import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Event;
+import dev.mailrun.verification.trace.Fault;
 import dev.mailrun.verification.trace.Outcome;
 import dev.mailrun.verification.trace.RunView;
 import dev.mailrun.verification.trace.TraceRecord;
@@ -24,6 +26,7 @@ final class TimingCheck extends RunCheck {
   @Override
   void checkRun() {
     for (TraceRecord send : run.getRecords(KindCase.SEND)) {
+      checkRefusal(send);
       long delayMicros = send.getSend().getDelayMicros();
       if (delayMicros > 0) {
         checkDelay(Delay.SEND, send.getTimeMicros() - delayMicros, send.getTimeMicros());
@@ -41,6 +44,20 @@ final class TimingCheck extends RunCheck {
     long finishedMicros = run.getFirstObservationMicros(run.getScript().getOperationsCount());
     if (run.getRecords(KindCase.STOP).isEmpty() && !run.getScript().getInStorm()) {
       checkDelay(Delay.COMPLETION, finishedMicros, run.getFinalView().getClosedMillis() * 1_000);
+    }
+  }
+
+  /** A request through HTTP may have gone to a node of the zone, which has yet to find leaders. */
+  private void checkRefusal(TraceRecord send) {
+    long startMillis = send.getInvokedMicros() / 1_000;
+    if (schedule != null
+        && !send.hasHttpNode()
+        && schedule.isActiveAt(Fault.Scope.RETURN, startMillis)) {
+      findings.expect(
+          Promise.ZONE_RETURN,
+          send.getAnswer() != Answer.ANSWER_RETRY_LATER,
+          run.getRunId(),
+          () -> "a send of " + Instant.ofEpochMilli(startMillis) + " was refused");
     }
   }
 

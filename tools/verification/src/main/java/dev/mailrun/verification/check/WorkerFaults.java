@@ -17,7 +17,11 @@ final class WorkerFaults {
   /** {@code records} are the trace's kills and pauses, and {@code faults} is the fault log. */
   WorkerFaults(List<TraceRecord> records, List<Fault> faults) {
     faultsByPid = records.stream().collect(Collectors.groupingBy(TraceRecord::getFaultyWorkerPid));
-    disconnections = faults.stream().filter(fault -> fault.scope() == Fault.Scope.CLIENTS).toList();
+    disconnections =
+        faults.stream()
+            .filter(
+                fault -> fault.scope() == Fault.Scope.CLIENTS || fault.scope() == Fault.Scope.ZONE)
+            .toList();
   }
 
   boolean wasKilledOrFrozen(long pid, long startMicros, long endMicros) {

@@ -8,6 +8,7 @@ import static dev.mailrun.verification.trace.Fault.Scope.NONE;
 import static dev.mailrun.verification.trace.Fault.Scope.WORKER;
 import static dev.mailrun.verification.trace.Fault.Scope.WORKERS;
 
+import dev.mailrun.verification.trace.Fault;
 import dev.mailrun.verification.trace.TrueTime;
 import dev.mailrun.verification.workload.ManagedProcess;
 import dev.mailrun.verification.workload.Task;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Injects one fault at a time, in rounds that contain each kind once in a seeded order. The cluster
@@ -31,6 +33,10 @@ public final class FaultRunner {
   private static final Duration DOWN_TIME = Duration.ofSeconds(6);
 
   private static final Duration IMPAIRMENT_TIME = Duration.ofSeconds(10);
+
+  /** Long enough for the controller to mark the nodes dead. */
+  private static final Duration ZONE_OUTAGE = Duration.ofSeconds(20);
+
   private static final Duration WORKER_OUTAGE = Duration.ofSeconds(30);
   private static final Duration WORKER_KILL_INTERVAL = Duration.ofSeconds(3);
   private static final Duration WORKER_KILL_PERIOD = Duration.ofSeconds(12);
@@ -110,6 +116,7 @@ public final class FaultRunner {
       case DELAYED_LINK -> slowLeaderLinks(kind, Duration.ofMillis(100), Long.MAX_VALUE);
       case CONGESTED_LINK -> slowLeaderLinks(kind, Duration.ZERO, 20_000);
       case NO_CLIENT_PATH -> partitionLeaderFromClients();
+      case CUT_ZONE -> cutLeaderZone();
       case DROP_CONNECTIONS -> log.recordFault(CLIENTS, kind.toString(), this::dropConnections);
       case EMPTY_DISK ->
           crashNode(kind, node, () -> DiskFaults.deleteFiles(node.dataDirectory(), false));
@@ -258,6 +265,22 @@ public final class FaultRunner {
           Thread.sleep(IMPAIRMENT_TIME);
           proxy.unblockLinks();
         });
+  }
+
+  /** The return lasts until the zone has caught up, and has taken its leaderships back. */
+  private void cutLeaderZone() throws IOException, InterruptedException {
+    int zone = LocalCluster.getZone(cluster.getNodes().indexOf(cluster.findBusiestLeader()));
+    IntPredicate isInside = end -> end != NetworkProxy.CLIENT && LocalCluster.getZone(end) == zone;
+    NetworkProxy proxy = cluster.getProxy();
+    log.recordFault(
+        Fault.Scope.ZONE,
+        FaultKind.CUT_ZONE + " " + zone,
+        () -> {
+          proxy.blockLinks((sender, receiver) -> isInside.test(sender) != isInside.test(receiver));
+          Thread.sleep(ZONE_OUTAGE);
+          proxy.unblockLinks();
+        });
+    log.recordFault(Fault.Scope.RETURN, "return of zone " + zone, cluster::waitUntilHealthy);
   }
 
   /** Under load, each drop loses some answers and tasks whose outcomes are already recorded. */

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 public final class LocalCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final String PROXIED_HOST = "127.0.0.2";
+  private static final int ZONE_COUNT = 3;
   private static final int PORTS_PER_NODE = 10;
   private static final int PEER_PORT_OFFSET = 2;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
@@ -46,9 +47,15 @@ public final class LocalCluster implements AutoCloseable {
    *
    * @param serverOptions extra arguments; those that start with -J go to the JVM
    * @param proxied whether nodes listen on a second loopback address, behind a {@link NetworkProxy}
+   * @param hasZones whether nodes are started with their {@linkplain #getZone zone}
    */
   public record Layout(
-      Path directory, int nodeCount, int basePort, List<String> serverOptions, boolean proxied) {
+      Path directory,
+      int nodeCount,
+      int basePort,
+      List<String> serverOptions,
+      boolean proxied,
+      boolean hasZones) {
     public Layout {
       if (nodeCount < 3) {
         throw new IllegalArgumentException("nodeCount must be at least 3, but is " + nodeCount);
@@ -111,6 +118,10 @@ public final class LocalCluster implements AutoCloseable {
     spareNode.process().kill();
     http.shutdownNow();
     proxy.close();
+  }
+
+  static int getZone(int nodeIndex) {
+    return nodeIndex % ZONE_COUNT;
   }
 
   NetworkProxy getProxy() {
@@ -280,6 +291,9 @@ public final class LocalCluster implements AutoCloseable {
             "--listen=" + (layout.proxied() ? PROXIED_HOST : HOST),
             "--advertise=" + HOST,
             "--seeds=" + String.join(",", layout.getPeerAddresses(layout.nodeCount()))));
+    if (layout.hasZones()) {
+      arguments.add("--zone=zone" + getZone(index));
+    }
     layout.serverOptions().stream().filter(o -> !o.startsWith("-J")).forEach(arguments::add);
     return new LocalNode(
         launcher.createProcess(name, arguments),

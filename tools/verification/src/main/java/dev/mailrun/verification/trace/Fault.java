@@ -23,6 +23,10 @@ public record Fault(long startMillis, long endMillis, Scope scope, String descri
     MINORITY,
     /** Like {@link #MINORITY}, and workers were cut off from a leader, which may repeat steps. */
     CLIENTS,
+    /** A minority of every run's replicas was cut off from all other nodes, clients and workers. */
+    ZONE,
+    /** Such a zone was connected again, and had yet to catch up and take its leaderships back. */
+    RETURN,
     /** Some runs had no healthy majority. */
     MAJORITY,
     /** One worker was frozen, and others were running. */
@@ -56,7 +60,7 @@ public record Fault(long startMillis, long endMillis, Scope scope, String descri
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IllegalArgumentException(
           "A fault must be 'START_MILLIS END_MILLIS "
-              + "none|crash|minority|clients|majority|worker|workers description', but is: "
+              + "none|crash|minority|clients|zone|return|majority|worker|workers description', but is: "
               + line,
           e);
     }

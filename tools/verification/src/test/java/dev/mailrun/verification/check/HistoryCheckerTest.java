@@ -38,6 +38,7 @@ class HistoryCheckerTest {
     trace.addContinuation();
     new SampleKeyTrace(trace, "key");
     trace.addOversizedSend();
+    trace.addFault(Fault.Scope.RETURN, 1_530, 1_530);
     trace.addWorkerFault(WORKER_PID, 1_061, 1_061).addRepeatedAttempt();
 
     Findings findings = trace.checkThroughFiles(directory);
@@ -337,6 +338,22 @@ class HistoryCheckerTest {
                     .setTimeMicros(9_000_000)
                     .getSendBuilder()
                     .setDelayMicros(2_001_000)),
+        expectViolation(
+            "ZONE_RETURN",
+            "send p99 while a zone returned is 101 ms",
+            t ->
+                t.addFault(Fault.Scope.RETURN, 1_530, 1_530)
+                    .sendAfterClose
+                    .setTimeMicros(1_631_000)
+                    .getSendBuilder()
+                    .setDelayMicros(101_000)),
+        expectViolation(
+            "ZONE_RETURN",
+            "a send of .* was refused",
+            t ->
+                t.addFault(Fault.Scope.RETURN, 1_530, 1_530)
+                    .sendAfterClose
+                    .setAnswer(ANSWER_RETRY_LATER)),
         expectViolation(
             "PROGRESS",
             "completion took 5001 ms",

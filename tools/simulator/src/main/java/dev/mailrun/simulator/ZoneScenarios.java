@@ -1,0 +1,229 @@
+package dev.mailrun.simulator;
+
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.protocol.TerminateRun;
+import dev.mailrun.simulator.cluster.ClusterShape;
+import dev.mailrun.simulator.cluster.DrawnLimits;
+import dev.mailrun.simulator.cluster.Gateway;
+import dev.mailrun.simulator.cluster.SimulatedCluster;
+import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.runtime.Machine;
+import dev.mailrun.simulator.workload.Auditor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * A zone is cut off from all other machines under an open-loop load, and returns. No send may wait
+ * over 5 s or be refused. From the return until the zone leads again, their p99 is at most 100 ms.
+ */
+final class ZoneScenarios {
+  private static final Duration SEND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+  private static final Duration MAX_RETURN_P99 = Duration.ofMillis(100);
+  private static final int LOAD_RUN_COUNT = 50;
+  private static final int PAYLOAD_BYTES = 256;
+
+  /** The admission limit of {@link #returnBesideOverload}, which one interval's flood exceeds. */
+  private static final int COMMAND_LIMIT = 32;
+
+  private static final int FLOOD_SEND_COUNT = 2 * COMMAND_LIMIT;
+
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final List<Long> returnWaitsNanos = new ArrayList<>();
+  private final List<String> allRunIds = new ArrayList<>();
+  private boolean isLoaded = true;
+  private boolean isReturning;
+  private int openCount;
+
+  private ZoneScenarios(Simulation simulation) {
+    this.simulation = simulation;
+    this.cluster = simulation.cluster;
+    waitUntilPlacementSettles();
+  }
+
+  static ClusterShape drawShape(RandomGenerator random) {
+    return ClusterShape.drawWithZones(random).withLimits(DrawnLimits.PRODUCTION);
+  }
+
+  static ClusterShape drawOverloadShape(RandomGenerator random) {
+    return ClusterShape.drawWithZones(random)
+        .withLimits(DrawnLimits.PRODUCTION.withMaxCommandCount(COMMAND_LIMIT));
+  }
+
+  static void cutAndReturn(Simulation simulation) {
+    var scenario = new ZoneScenarios(simulation);
+    simulation.cluster.getClients().forEach(scenario::startLoad);
+    scenario.cutZone();
+    scenario.awaitReturn();
+    scenario.checkReturnWaits();
+  }
+
+  /**
+   * From the return, one client floods a partition with duplicates. Its own sends may be refused as
+   * overloaded, but must not wait, and those of the other clients must be served.
+   */
+  static void returnBesideOverload(Simulation simulation) {
+    var scenario = new ZoneScenarios(simulation);
+    List<Gateway> clients = simulation.cluster.getClients();
+    int endSlot = Slots.COUNT / simulation.cluster.getShape().partitionCount() / 2;
+    List<String> floodedRunIds = scenario.startRuns("flood-", FLOOD_SEND_COUNT, endSlot);
+    clients.stream().skip(1).forEach(scenario::startLoad);
+    scenario.cutZone();
+    scenario.repeatSends(clients.getFirst(), FLOOD_SEND_COUNT, floodedRunIds::get, true);
+    scenario.awaitReturn();
+    if (!simulation.scenarioCounters.containsKey("zone.overloaded")) {
+      throw new Violation("zone", "the flood overloaded no node");
+    }
+  }
+
+  private void cutZone() {
+    simulation.createWorkloads().planRace(10, 6);
+    simulation.scheduler.runFor(Latency.ofMillis(1_000, 2_000).draw(simulation.random));
+    List<SimulatedNode> nodes = cluster.getNodes();
+    String zone = nodes.get(simulation.random.nextInt(nodes.size())).getZone();
+    List<Machine> inside =
+        nodes.stream()
+            .filter(node -> node.getZone().equals(zone))
+            .map(SimulatedNode::getMachine)
+            .toList();
+    List<Machine> outside = new ArrayList<>(cluster.getNetwork().getMachines());
+    outside.removeAll(inside);
+    simulation.allowFailoverDelay();
+    simulation.scheduler.trace("FAULT", zone, "is cut off");
+    Runnable endPartition = cluster.getNetwork().partition(inside, outside);
+    // The nodes are marked dead, and return before their replicas are rebuilt elsewhere.
+    simulation.scheduler.runFor(Latency.ofMillis(6_000, 9_000).draw(simulation.random));
+    simulation.scheduler.trace("FAULT", zone, "returns");
+    endPartition.run();
+    isReturning = true;
+  }
+
+  private void awaitReturn() {
+    simulation.createWorkloads().planRace(10, 6);
+    waitUntilPlacementSettles();
+    simulation.scheduler.runFor(Duration.ofSeconds(1));
+    isLoaded = false;
+    cluster.waitUntil("every send is answered", () -> openCount == 0, SEND_TIMEOUT.plus(MAX_WAIT));
+    for (String runId : allRunIds) {
+      executeCommand(
+          Command.newBuilder().setRunId(runId).setTerminate(TerminateRun.getDefaultInstance()));
+    }
+  }
+
+  private void waitUntilPlacementSettles() {
+    new Auditor(cluster, simulation.history).waitUntilPlacementSettles();
+  }
+
+  private void startLoad(Gateway client) {
+    List<String> runIds = startRuns("load-", LOAD_RUN_COUNT, Slots.COUNT);
+    repeatSends(client, 2, _ -> runIds.get(simulation.random.nextInt(runIds.size())), false);
+  }
+
+  /** Starts runs below {@code endSlot} that no worker hosts, so their events stay unread. */
+  private List<String> startRuns(String prefix, int count, int endSlot) {
+    List<String> runIds =
+        Stream.iterate(allRunIds.size(), index -> index + 1)
+            .map(index -> prefix + index)
+            .filter(runId -> Slots.computeSlot(runId) < endSlot)
+            .limit(count)
+            .toList();
+    allRunIds.addAll(runIds);
+    for (String runId : runIds) {
+      executeCommand(
+          Command.newBuilder()
+              .setRunId(runId)
+              .setStart(StartRun.newBuilder().setWorkflow("unhosted")));
+    }
+    return runIds;
+  }
+
+  private void executeCommand(Command.Builder command) {
+    var isDone = new AtomicBoolean();
+    cluster
+        .getClients()
+        .getLast()
+        .execute(
+            client ->
+                client.submit(command.build(), SEND_TIMEOUT.toNanos(), _ -> isDone.set(true)));
+    simulation.scheduler.runUntil(isDone::get, SEND_TIMEOUT);
+  }
+
+  private void repeatSends(
+      Gateway client, int count, IntFunction<String> getRunId, boolean isFlood) {
+    if (isLoaded) {
+      for (int index = 0; index < count; index++) {
+        sendEvent(client, getRunId.apply(index), isFlood);
+      }
+      simulation.scheduler.schedule(
+          SEND_INTERVAL, () -> repeatSends(client, count, getRunId, isFlood));
+    }
+  }
+
+  private void sendEvent(Gateway gateway, String runId, boolean isFlood) {
+    byte[] payload = new byte[isFlood ? 0 : PAYLOAD_BYTES];
+    simulation.random.nextBytes(payload);
+    Command.Builder command = Command.newBuilder().setRunId(runId);
+    command
+        .getSendBuilder()
+        .setName("a")
+        .setReferenceId(isFlood ? "repeated" : "")
+        .getPayloadBuilder()
+        .setContentType("application/octet-stream")
+        .setData(ByteString.copyFrom(payload));
+    long startNanos = simulation.scheduler.getNowNanos();
+    boolean isInReturn = isReturning;
+    openCount++;
+    gateway.execute(
+        client ->
+            client.submit(
+                command.build(),
+                SEND_TIMEOUT.toNanos(),
+                result -> {
+                  long waitNanos = simulation.scheduler.getNowNanos() - startNanos;
+                  openCount--;
+                  checkAnswer(result.getCode(), waitNanos, isFlood);
+                  if (isInReturn) {
+                    returnWaitsNanos.add(waitNanos);
+                  }
+                }));
+  }
+
+  private void checkAnswer(ResultCode code, long waitNanos, boolean isFlood) {
+    boolean isOverloaded = isFlood && code == ResultCode.RESULT_CODE_OVERLOADED;
+    if (waitNanos > MAX_WAIT.toNanos()
+        || !(isOverloaded
+            || code == ResultCode.RESULT_CODE_ACCEPTED
+            || code == ResultCode.RESULT_CODE_DUPLICATE)) {
+      throw new Violation(
+          "zone", "a send got %s after %d ms".formatted(code, waitNanos / 1_000_000));
+    }
+    simulation.scenarioCounters.merge(
+        isOverloaded ? "zone.overloaded" : "zone.served", 1L, Long::sum);
+  }
+
+  private void checkReturnWaits() {
+    returnWaitsNanos.sort(null);
+    Duration p99 = Duration.ofNanos(returnWaitsNanos.get(returnWaitsNanos.size() * 99 / 100));
+    simulation.scenarioCounters.put("zone.return_p99_ms", p99.toMillis());
+    simulation.scenarioCounters.put("zone.return_max_ms", returnWaitsNanos.getLast() / 1_000_000);
+    if (p99.compareTo(MAX_RETURN_P99) > 0) {
+      throw new Violation(
+          "zone",
+          "sends had a p99 of %d ms at the return, and the limit is %d ms"
+              .formatted(p99.toMillis(), MAX_RETURN_P99.toMillis()));
+    }
+  }
+}
