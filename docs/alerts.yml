@@ -32,6 +32,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Losing the machine of {{ $labels.instance }} would leave {{ $value }} groups without a majority"
+      - alert: MailrunCriticalRegion
+        expr: mailrun_region_critical_groups > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Losing the region of {{ $labels.instance }} would leave {{ $value }} groups without a majority"
       - alert: MailrunSlowAcknowledgements
         expr: histogram_quantile(0.99, sum by (le) (rate(mailrun_send_ack_seconds_bucket[5m]))) > 0.05
         for: 10m

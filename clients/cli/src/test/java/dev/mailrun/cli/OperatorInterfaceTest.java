@@ -278,6 +278,11 @@ class OperatorInterfaceTest {
     }
     contract.check(http.post("/v1/cluster/settings", "{\"runQuotaBytes\": 2000000000}"), 200);
     contract.check(http.post("/v1/cluster/settings", "{\"historyRetentionMs\": 9000000000}"), 400);
+    contract.check(http.post("/v1/cluster/placement", "{\"leaderRegions\": []}"), 200);
+    contract.check(http.post("/v1/cluster/placement", "{\"leaderRegions\": [\"a\"]}"), 400);
+    contract.check(http.post("/v1/cluster/placement", "{\"leaderRegions\": [1]}"), 400);
+    contract.check(http.post("/v1/cluster/placement", "{\"replicationFactor\": 4}"), 400);
+    contract.check(http.post("/v1/cluster/placement", "{\"replicationFactor\": 5}"), 409);
     contract.check(http.requestWithRetry("PUT", "/v1/cluster/versions/a", "{}"), 400);
     contract.check(http.requestWithRetry("PUT", "/v1/cluster/versions/a", "{\"version\": 1}"), 409);
     contract.check(http.requestWithRetry("DELETE", "/v1/cluster/versions", ""), 200);

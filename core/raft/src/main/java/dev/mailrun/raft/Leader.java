@@ -32,6 +32,7 @@ final class Leader {
   private final List<FollowerProgress> followers = new ArrayList<>();
   private FollowerProgress[] votingFollowers = {};
   private long[] quorumValues = {};
+  private int[][] voterSets = {};
   private long sentReadId;
   private long confirmedReadId;
   private boolean readRequested;
@@ -110,6 +111,10 @@ final class Leader {
             new FollowerProgress(state, nodeId, Math.max(firstIndex, state.log.getLastIndex())));
       }
     }
+    voterSets =
+        membership.listVoterSets().stream()
+            .map(voterIds -> voterIds.stream().mapToInt(Integer::intValue).toArray())
+            .toArray(int[][]::new);
     votingFollowers =
         followers.stream()
             .filter(follower -> membership.isVoter(follower.nodeId))
@@ -300,24 +305,22 @@ final class Leader {
 
   /** Returns the highest value that a quorum has reached. Suspects count as zero. */
   private long getQuorumValue(long ownValue, ToLongFunction<FollowerProgress> getValue) {
-    List<Integer> jointVoters = state.getMembership().jointVoters();
-    return jointVoters.isEmpty()
-        ? getMajorityValue(0, ownValue, getValue)
-        : Math.min(
-            getMajorityValue(jointVoters.getFirst(), ownValue, getValue),
-            getMajorityValue(jointVoters.getLast(), ownValue, getValue));
+    long value = Long.MAX_VALUE;
+    for (int[] voterIds : voterSets) {
+      value = Math.min(value, getMajorityValue(voterIds, ownValue, getValue));
+    }
+    return value;
   }
 
-  /** Returns the highest value that a majority of the voters without {@code excludedId} has. */
+  /** Returns the highest value that a majority of the sorted {@code voterIds} has. */
   private long getMajorityValue(
-      int excludedId, long ownValue, ToLongFunction<FollowerProgress> getValue) {
+      int[] voterIds, long ownValue, ToLongFunction<FollowerProgress> getValue) {
     int count = 0;
-    boolean isVoter = votingFollowers.length < quorumValues.length;
-    if (isVoter && state.nodeId != excludedId) {
+    if (Arrays.binarySearch(voterIds, state.nodeId) >= 0) {
       quorumValues[count++] = ownValue;
     }
     for (FollowerProgress follower : votingFollowers) {
-      if (follower.nodeId != excludedId) {
+      if (Arrays.binarySearch(voterIds, follower.nodeId) >= 0) {
         quorumValues[count++] = follower.isSuspect() ? 0 : getValue.applyAsLong(follower);
       }
     }

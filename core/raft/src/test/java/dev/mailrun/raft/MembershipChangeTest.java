@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipChangeTest {
-  private final TestGroup group = TestGroup.createWithLeader(3, 1);
+  private final TestGroup group = TestGroup.createWithLeader(3, 2);
   private final RaftNode leader = group.getNode(1);
 
   @Test
@@ -100,6 +100,41 @@ class MembershipChangeTest {
     group.runTicks(60);
 
     assertThat(group.getLeaderIds()).hasSize(elects ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, true", "2, 5, true", "4, 5, true", "1, 2, false", "2, 3, false"})
+  void resizeNeedsAMajorityOfBothVoterSets(int firstId, int secondId, boolean elects) {
+    for (int nodeId : List.of(4, 5)) {
+      leader.proposeMembership(leader.getMembership().withLearner(nodeId));
+      group.runUntil(() -> leader.isFollowerResponsive(nodeId));
+      group.runTicks(2);
+    }
+    Membership joint = leader.getMembership().withResize(List.of(4, 5));
+    assertThat(leader.proposeMembership(joint)).isPositive();
+    assertThat(Membership.decode(joint.encode())).isEqualTo(joint);
+    group.runTicks(4);
+
+    group.dropFilter = envelope -> envelope.involves(firstId) || envelope.involves(secondId);
+    group.replicas.forEach(TestReplica::restart);
+    group.runTicks(60);
+
+    assertThat(group.getLeaderIds()).hasSize(elects ? 1 : 0);
+  }
+
+  @Test
+  void resizeCommitsNothingWithoutAMajorityOfTheSmallerSet() {
+    for (int nodeId : List.of(4, 5)) {
+      leader.proposeMembership(leader.getMembership().withLearner(nodeId));
+      group.runUntil(() -> leader.isFollowerResponsive(nodeId));
+      group.runTicks(2);
+    }
+    group.dropFilter = envelope -> envelope.involves(2) || envelope.involves(3);
+
+    long index = leader.proposeMembership(leader.getMembership().withResize(List.of(4, 5)));
+    group.runTicks(2);
+
+    assertThat(leader.getCommitIndex()).isLessThan(index);
   }
 
   @Test

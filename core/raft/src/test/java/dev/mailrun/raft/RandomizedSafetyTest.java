@@ -149,10 +149,23 @@ class RandomizedSafetyTest {
       Membership membership = leader.getMembership();
       if (!membership.contains(nodeId)) {
         leader.proposeMembership(membership.withLearner(nodeId));
+      } else if (membership.resizing()) {
+        List<Integer> jointIds = membership.jointVoters();
+        leader.proposeMembership(
+            random.nextBoolean()
+                ? membership.withVoter(jointIds.getFirst())
+                : membership.without(jointIds.getFirst()).without(jointIds.getLast()));
       } else if (!membership.jointVoters().isEmpty()) {
         int jointId = membership.jointVoters().get(random.nextInt(2));
         leader.proposeMembership(
             random.nextInt(4) == 0 ? membership.withVoter(jointId) : membership.without(jointId));
+      } else if (membership.learners().stream().filter(leader::isFollowerResponsive).count() == 2
+          && membership.learners().size() == 2) {
+        leader.proposeMembership(membership.withResize(membership.learners()));
+      } else if (membership.voters().size() == 5 && nodeId > 2 && membership.isVoter(nodeId)) {
+        leader.proposeMembership(
+            membership.withResize(
+                List.of(membership.voters().getFirst(), membership.voters().getLast())));
       } else if (!membership.isVoter(nodeId) && leader.isFollowerResponsive(nodeId)) {
         List<Integer> voters = membership.voters();
         leader.proposeMembership(

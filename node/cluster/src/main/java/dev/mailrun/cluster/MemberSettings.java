@@ -26,10 +26,19 @@ public record MemberSettings(
       throw new IllegalArgumentException("The node name must not be empty");
     }
     if (!Stream.of(
-            name, location.zone(), location.hostId(), peerAddress, clientAddress, httpAddress)
+            name,
+            location.region(),
+            location.zone(),
+            location.hostId(),
+            peerAddress,
+            clientAddress,
+            httpAddress)
         .allMatch(NodeLabels::isValid)) {
       throw new IllegalArgumentException(
-          "The node's name, zone, host ID and addresses must each have " + NodeLabels.RULE);
+          "The node's name, region, zone, host ID and addresses must each have " + NodeLabels.RULE);
+    }
+    if (location.region().contains(",")) {
+      throw new IllegalArgumentException("The region must have no comma: " + location.region());
     }
     seedAddresses = seedAddresses.isEmpty() ? List.of(peerAddress) : List.copyOf(seedAddresses);
   }

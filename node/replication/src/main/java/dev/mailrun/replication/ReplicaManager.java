@@ -64,8 +64,17 @@ public interface ReplicaManager {
    */
   boolean promoteLearner(int groupId, int nodeId);
 
-  /** Promotes all {@code nodeIds} at once. Refused unless the leader is the only voter. */
+  /**
+   * Promotes two learners at once. Unless the leader is the only voter, that enters a joint
+   * configuration, and every node must support state machine version 4.
+   */
   boolean promoteLearners(int groupId, List<Integer> nodeIds);
+
+  /**
+   * Takes the next of two steps that remove two voters other than the leader: the first enters a
+   * joint configuration. Every node must support state machine version 4.
+   */
+  boolean removeVoters(int groupId, List<Integer> nodeIds);
 
   /**
    * Like {@link #promoteLearner}, but enters a joint configuration, which the removal of either

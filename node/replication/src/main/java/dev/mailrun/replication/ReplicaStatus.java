@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param leaderNodeId the leader, or 0 if it is unknown
  * @param voters the voters of the last applied, and therefore committed, configuration
- * @param jointVoters empty, or two of those voters of which one is replacing the other
+ * @param jointVoters empty, or the two voters in which the sets of a joint configuration differ
+ * @param resizing whether both joint voters join or leave, instead of one replacing the other
  * @param configurationVersion increases with each applied membership change or split
  * @param changePending whether the log holds a membership change or split that is not yet applied
  * @param suspect whether the replica may have lost synced data, and so neither votes nor leads
@@ -24,6 +25,7 @@ public record ReplicaStatus(
     List<Integer> voters,
     List<Integer> learners,
     List<Integer> jointVoters,
+    boolean resizing,
     long configurationVersion,
     boolean changePending,
     long lastIndex,

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.LoadSource;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.FailureDomains;
+import dev.mailrun.cluster.map.Regions;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.wire.SettingsReport;
@@ -120,6 +121,12 @@ public final class Node {
             "mailrun.host.critical.groups",
             "Groups that have no majority without this node's host",
             this::countGroupsThatNeedThisHost);
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.region.critical.groups",
+            "Groups that have no majority without this node's region",
+            this::countGroupsThatNeedThisRegion);
     context
         .metrics()
         .addGauge(
@@ -270,6 +277,20 @@ public final class Node {
 
   public ClusterMember getClusterMember() {
     return member;
+  }
+
+  /** A cluster in one region is not meant to survive its loss. */
+  private int countGroupsThatNeedThisRegion() {
+    ClusterMap map = member.getMap();
+    if (map == null) {
+      return 0;
+    }
+    var topology = new Topology(map);
+    NodeInfo self = topology.findNode(member.getNodeId());
+    return self == null || !new FailureDomains(map.getNodesList()).hasSeveralRegions()
+        ? 0
+        : Regions.assessLoss(self.getRegion(), map.getNodesList(), topology.listGroups())
+            .criticalGroupCount();
   }
 
   private int countGroupsThatNeedThisHost() {

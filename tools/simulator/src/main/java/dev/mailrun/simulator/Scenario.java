@@ -103,6 +103,9 @@ enum Scenario {
   EQUALLY_SLOW(ImpairedNodeScenarios::slowAllNodes, ImpairedNodeScenarios::drawShape),
   ZONE_RETURN(ZoneScenarios::cutAndReturn, ZoneScenarios::drawShape),
   ZONE_OVERLOAD(ZoneScenarios::returnBesideOverload, ZoneScenarios::drawOverloadShape),
+  REGION_LOSS(RegionScenarios::loseRegion, RegionScenarios::drawShape),
+  RESIZE_WITH_FAULTS(RegionScenarios::resizeWithFaults, RegionScenarios::drawThreeReplicas),
+  RESIZE_WITH_REGION_LOSS(RegionScenarios::loseRegionInResize, RegionScenarios::drawThreeReplicas),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),
@@ -130,6 +133,9 @@ enum Scenario {
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
                   .filter(scenario -> scenario != CHILD_POLICIES)
                   .filter(scenario -> scenario != ZONE_RETURN && scenario != ZONE_OVERLOAD)
+                  .filter(
+                      scenario ->
+                          !EnumSet.range(REGION_LOSS, RESIZE_WITH_REGION_LOSS).contains(scenario))
                   .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(

@@ -50,6 +50,8 @@ class SimulationTest {
     runSeeds(_ -> Scenario.SEND_ACROSS_BACKUP, 12);
     EnumSet.range(Scenario.BACKED_UP_MOVES, Scenario.BACKED_UP_RECOVERY)
         .forEach(scenario -> runSeeds(_ -> scenario, 4));
+    EnumSet.range(Scenario.REGION_LOSS, Scenario.RESIZE_WITH_REGION_LOSS)
+        .forEach(scenario -> runSeeds(_ -> scenario, 4));
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);
     runSeeds(_ -> Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 24);
 

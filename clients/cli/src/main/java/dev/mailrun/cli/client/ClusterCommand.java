@@ -1,12 +1,15 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.cli.common.CommandException;
 import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,6 +22,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Init.class,
       ClusterCommand.Status.class,
       ClusterSettingsCommand.class,
+      ClusterCommand.Placement.class,
       ClusterCommand.Drain.class,
       ClusterCommand.Activate.class,
       ClusterCommand.Remove.class,
@@ -110,6 +114,35 @@ public final class ClusterCommand {
     JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
       return Polling.retryCall(
           wait == null ? Duration.ZERO : wait, POLL_INTERVAL, () -> client.call(STATUS));
+    }
+  }
+
+  @Command(name = "placement", description = "Change the replication factor or the leader regions.")
+  static final class Placement extends StatusCommand {
+    private final ObjectNode changes = ApiClient.createObject();
+
+    @Option(names = "--replication-factor", paramLabel = "N", description = "3 or 5.")
+    void setReplicationFactor(int factor) {
+      changes.put("replicationFactor", factor);
+    }
+
+    @Option(
+        names = "--leader-regions",
+        paramLabel = "REGION,...",
+        description = "Where leaders should be, the best first. '' lets all regions lead.")
+    void setLeaderRegions(String regions) {
+      ArrayNode names = changes.putArray("leaderRegions");
+      if (!regions.isEmpty()) {
+        List.of(regions.split(",", -1)).forEach(names::add);
+      }
+    }
+
+    @Override
+    JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+      return client.call(
+          changes.isEmpty()
+              ? STATUS
+              : ApiRequest.of("POST", "v1", "cluster", "placement").withJson(changes));
     }
   }
 

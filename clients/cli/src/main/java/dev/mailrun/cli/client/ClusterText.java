@@ -26,7 +26,8 @@ final class ClusterText {
             "Versions",
             row -> row.path("restored").asBoolean() ? "restored; see 'mailrun versions list'" : "")
         .add("Backup", row -> formatBackup(row.path("backup")))
-        .addField("Replication factor", "replicationFactor")
+        .add("Replication factor", ClusterText::formatReplicationFactor)
+        .addField("Leader regions", "leaderRegions")
         .add("Controller nodes", row -> Columns.formatValue(row.at("/controller/replicaNodeIds")))
         .add(
             "Partitions",
@@ -34,7 +35,12 @@ final class ClusterText {
         .add("Critical hosts", ClusterText::formatCriticalHosts)
         .printRecord(output, status);
     output.println();
-    printNodes(status.path("nodes"), output);
+    boolean hasRegions = !status.path("regions").isEmpty();
+    if (hasRegions) {
+      printRegions(status, output);
+      output.println();
+    }
+    printNodes(status.path("nodes"), hasRegions, output);
     for (JsonNode node : status.path("nodes")) {
       if (node.has("diskDetail")) {
         output.printf("%n%s.%n", PrintableText.escape(node.path("diskDetail").asText()));
@@ -91,10 +97,60 @@ final class ClusterText {
             + " s ahead of the wall clocks; if they are right, run 'mailrun cluster correct-time'";
   }
 
-  private static void printNodes(JsonNode nodes, PrintWriter output) {
+  private static String formatReplicationFactor(JsonNode status) {
+    int factor = status.path("replicationFactor").asInt();
+    long otherCount =
+        status
+            .path("partitions")
+            .valueStream()
+            .filter(row -> row.path("replicaNodeIds").size() != factor)
+            .count();
+    return factor + (otherCount == 0 ? "" : "; not yet in " + otherCount + " partitions");
+  }
+
+  private static void printRegions(JsonNode status, PrintWriter output) {
+    int groupCount = status.path("partitions").size() + 1;
     new Columns()
-        .addField("ID", "id")
-        .addField("NAME", "name")
+        .addField("REGION", "name")
+        .addField("NODES", "nodeCount")
+        .add(
+            "LEADERS",
+            row ->
+                String.valueOf(
+                    listNodesOfRegion(status, row.path("name").asText()).stream()
+                        .mapToInt(node -> node.path("leaderCount").asInt())
+                        .sum()))
+        .add("SURVIVES ITS LOSS", row -> formatSurvival(row, groupCount))
+        .printRows(output, status.path("regions"));
+    int unknownCount = listNodesOfRegion(status, "").size();
+    if (unknownCount > 0) {
+      output.printf(
+          "Nodes without --region: %d. No replica moves to another region until all have one.%n",
+          unknownCount);
+    }
+  }
+
+  private static List<JsonNode> listNodesOfRegion(JsonNode status, String region) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("region").asText().equals(region))
+        .toList();
+  }
+
+  private static String formatSurvival(JsonNode region, int groupCount) {
+    int criticalCount = region.path("criticalGroupCount").asInt();
+    if (criticalCount > 0) {
+      return "no: %d of %d groups lose their majority".formatted(criticalCount, groupCount);
+    }
+    return region.path("lossKeepsNodeMajority").asBoolean()
+        ? "yes"
+        : "yes, unless all other nodes then restart together";
+  }
+
+  private static void printNodes(JsonNode nodes, boolean hasRegions, PrintWriter output) {
+    Columns columns = new Columns().addField("ID", "id").addField("NAME", "name");
+    (hasRegions ? columns.addField("REGION", "region") : columns)
         .addField("ZONE", "zone")
         .addField("HOST", "host")
         .addField("STATE", "state")

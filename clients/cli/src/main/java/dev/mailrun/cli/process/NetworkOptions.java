@@ -36,6 +36,9 @@ final class NetworkOptions extends ListenOptions {
       description = "Identifies the node, also with an empty disk. Default: its peer address.")
   private @Nullable String name;
 
+  @Option(names = "--region", paramLabel = "REGION", description = "The region of the node's zone.")
+  private String region = "";
+
   @Option(names = "--zone", paramLabel = "ZONE", description = "The node's availability zone.")
   private String zone = "";
 
@@ -74,7 +77,7 @@ final class NetworkOptions extends ListenOptions {
     }
     return new MemberSettings(
         name == null ? advertised.peer() : name,
-        new NodeLocation(zone, hostId, SystemMonotonicClock.readBootId()),
+        new NodeLocation(region, zone, hostId, SystemMonotonicClock.readBootId()),
         formatAddress(listenHost, PEER_PORT_OFFSET),
         advertised.peer(),
         advertised.client(),

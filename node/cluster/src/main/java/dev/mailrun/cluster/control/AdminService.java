@@ -15,6 +15,7 @@ import dev.mailrun.cluster.wire.Call;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.NodeStatus;
 import dev.mailrun.cluster.wire.Reply;
+import dev.mailrun.cluster.wire.StatusRequest;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.NodeInfo;
@@ -63,6 +64,7 @@ final class AdminService implements ClusterAdmin {
       case CHANGE_SETTINGS ->
           new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)
               .start(request.getChangeSettings().getChanges());
+      case CHANGE_PLACEMENT -> changePlacement(request, onResponse);
       case RECOVER -> recoveries.recoverGroup(request.getRecover(), onResponse);
       case KIND_NOT_SET -> onResponse.accept(createError(INVALID_ARGUMENT, "The request is empty"));
     }
@@ -83,6 +85,30 @@ final class AdminService implements ClusterAdmin {
     } else {
       recoveries.onCall(call, onReply);
     }
+  }
+
+  /** A controller of 0.3.0 would answer the unknown request with a status, and change nothing. */
+  private void changePlacement(AdminRequest request, Consumer<AdminResponse> onResponse) {
+    if (context.getTopology().getMap().getStateMachineVersion()
+        < PlacementEdits.MIN_STATE_MACHINE_VERSION) {
+      onResponse.accept(
+          createError(
+              FAILED_PRECONDITION,
+              "A change of placement needs state machine version 4; upgrade every node first"));
+      return;
+    }
+    forwardToController(
+        AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
+        response -> {
+          if (!response.getStatus().getControllerAvailable()) {
+            onResponse.accept(createError(UNAVAILABLE, "No controller answered"));
+            return;
+          }
+          AdminRequest.Builder call = request.toBuilder();
+          call.getChangePlacementBuilder()
+              .setBaseRevision(response.getStatus().getSettings().getRevision());
+          forwardToController(call.build(), onResponse);
+        });
   }
 
   /** Without a majority of wall clocks that agree, the new epoch would have no time. */

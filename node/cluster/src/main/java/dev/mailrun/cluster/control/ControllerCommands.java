@@ -11,6 +11,7 @@ import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Call;
+import dev.mailrun.cluster.wire.ChangePlacementRequest;
 import dev.mailrun.cluster.wire.Reply;
 import dev.mailrun.cluster.wire.SetIntentRequest;
 import dev.mailrun.protocol.ClusterMap;
@@ -33,6 +34,8 @@ final class ControllerCommands {
   void executeAdminRequest(AdminRequest request) {
     if (request.hasChangeSettings()) {
       changeSettings(request.getChangeSettings().getChanges());
+    } else if (request.hasChangePlacement()) {
+      changePlacement(request.getChangePlacement());
     } else if (!request.hasSetIntent()) {
       replyWithStatus();
     } else if (controller.canPropose() && controller.isWarmedUp()) {
@@ -100,11 +103,31 @@ final class ControllerCommands {
     } else if (current.equals(expected)) {
       replyWithStatus();
     } else {
-      reply(
-          createError(
-              AdminError.Code.UNAVAILABLE,
-              "Another command changed the settings at the same time"));
+      replyWithConflict();
     }
+  }
+
+  private void changePlacement(ChangePlacementRequest request) {
+    if (!controller.canPropose()) {
+      return;
+    }
+    ClusterMap map = controller.getTopology().getMap();
+    AdminResponse error = PlacementEdits.findError(map, request);
+    if (error != null) {
+      reply(error);
+    } else if (map.getSettings().getRevision() == request.getBaseRevision()) {
+      controller.proposeMap(PlacementEdits.changePlacement(map, request), this::replyWithStatus);
+    } else if (PlacementEdits.isApplied(map, request)) {
+      replyWithStatus();
+    } else {
+      replyWithConflict();
+    }
+  }
+
+  private void replyWithConflict() {
+    reply(
+        createError(
+            AdminError.Code.UNAVAILABLE, "Another command changed the settings at the same time"));
   }
 
   private static boolean hasSpareNode(ClusterMap map) {

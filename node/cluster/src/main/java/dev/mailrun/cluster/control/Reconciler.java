@@ -56,7 +56,12 @@ final class Reconciler {
             .filter(node -> node.getState() == NodeState.NODE_STATE_ACTIVE)
             .count();
     Reconfiguration.chooseNext(
-            leader, context.getNodeId(), Topology.getDesiredNodeIds(group), servingNodeCount)
+            leader,
+            context.getNodeId(),
+            Topology.getDesiredNodeIds(group),
+            servingNodeCount,
+            context.getTopology().getMap().getStateMachineVersion()
+                >= PlacementEdits.MIN_STATE_MACHINE_VERSION)
         .ifPresent(step -> executeStep(group.getId(), step));
   }
 
@@ -143,6 +148,8 @@ final class Reconciler {
       }
       case PROMOTE_TWO_LEARNERS ->
           replicas.promoteLearners(groupId, List.of(step.nodeId(), step.otherId()));
+      case REMOVE_TWO_VOTERS ->
+          replicas.removeVoters(groupId, List.of(step.nodeId(), step.otherId()));
       case REMOVE_MEMBER -> replicas.removeMember(groupId, step.nodeId());
     }
   }

@@ -9,25 +9,39 @@ import java.util.Optional;
  * removed, so a move never lowers the number of copies. A leader that is to leave waits until
  * {@link LeaderPreference} has replaced it.
  *
- * @param otherId the second of two learners. For one, the voter to replace in a joint
- *     configuration, or 0. The two are usually in one failure domain, whose loss would leave no
- *     majority of the combined voters.
+ * @param otherId the second of two learners or voters. For one learner, the voter to replace in a
+ *     joint configuration, or 0. The two are usually in one failure domain, whose loss would leave
+ *     no majority of the combined voters.
  */
 record Reconfiguration(Action action, int nodeId, int otherId) {
   enum Action {
     ADD_LEARNER,
     PROMOTE_LEARNER,
     PROMOTE_TWO_LEARNERS,
-    REMOVE_MEMBER
+    REMOVE_MEMBER,
+    REMOVE_TWO_VOTERS
   }
 
-  /** Returns the step that {@code leader} can take now toward the {@code desired} members. */
+  /**
+   * Returns the step that {@code leader} can take now toward the {@code desired} members.
+   *
+   * @param canResizeJointly whether every node can decode a joint configuration of two sizes
+   */
   static Optional<Reconfiguration> chooseNext(
-      ReplicaStatus leader, int leaderNodeId, List<Integer> desired, long servingNodeCount) {
+      ReplicaStatus leader,
+      int leaderNodeId,
+      List<Integer> desired,
+      long servingNodeCount,
+      boolean canResizeJointly) {
     if (leader.changePending()) {
       return Optional.empty();
     }
     List<Integer> surplus = listSurplusVoters(leader, desired);
+    if (leader.resizing()) {
+      return surplus.containsAll(leader.jointVoters()) && leader.voters().containsAll(desired)
+          ? removeTwoVoters(leader.jointVoters(), leaderNodeId)
+          : create(Action.PROMOTE_LEARNER, leader.jointVoters().getFirst());
+    }
     boolean isOneRemovalLeft =
         surplus.size() == 1
             && leader.jointVoters().containsAll(surplus)
@@ -36,7 +50,8 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
       return leaveJointConfiguration(leader, leaderNodeId, surplus);
     }
     // An even number of voters needs a larger majority than one fewer, and tolerates no further
-    // failure. So a group grows by two if it can. A dead member of desired is about to be replaced.
+    // failure. So a group grows and shrinks by two if it can. A dead member of desired is about to
+    // be replaced.
     int voterCount = leader.voters().size();
     boolean growsByTwo =
         voterCount % 2 == 1 && voterCount + 2 <= Math.min(desired.size(), servingNodeCount);
@@ -44,7 +59,7 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
         leader.learners().stream()
             .filter(id -> desired.contains(id) && isCaughtUp(leader, id))
             .toList();
-    if (growsByTwo && voterCount == 1 && promotable.size() >= 2) {
+    if (growsByTwo && (voterCount == 1 || canResizeJointly) && promotable.size() >= 2) {
       return Optional.of(
           new Reconfiguration(Action.PROMOTE_TWO_LEARNERS, promotable.get(0), promotable.get(1)));
     }
@@ -67,6 +82,12 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
       if (!leader.voters().contains(nodeId) && !leader.learners().contains(nodeId)) {
         return create(Action.ADD_LEARNER, nodeId);
       }
+    }
+    if (canResizeJointly
+        && voterCount % 2 == 1
+        && surplus.size() == 2
+        && listInSyncVoters(leader, leaderNodeId).containsAll(desired)) {
+      return removeTwoVoters(surplus, leaderNodeId);
     }
     return leader.voters().size() > desired.size()
         ? chooseRemoval(leader, leaderNodeId, desired)
@@ -115,6 +136,12 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
         .filter(voter -> voter != leaderNodeId)
         .findFirst()
         .flatMap(voter -> create(Action.REMOVE_MEMBER, voter));
+  }
+
+  private static Optional<Reconfiguration> removeTwoVoters(List<Integer> ids, int leaderNodeId) {
+    return ids.contains(leaderNodeId)
+        ? Optional.empty()
+        : Optional.of(new Reconfiguration(Action.REMOVE_TWO_VOTERS, ids.getFirst(), ids.getLast()));
   }
 
   private static boolean isCaughtUp(ReplicaStatus leader, int nodeId) {

@@ -36,6 +36,7 @@ public final class StatusBuilder {
             .setClusterId(map.getClusterId())
             .setMapVersion(map.getVersion())
             .setReplicationFactor(map.getReplicationFactor())
+            .addAllLeaderRegions(map.getLeaderRegionsList())
             .setStateMachineVersion(map.getStateMachineVersion())
             .setSettings(map.getSettings())
             .setController(describeGroup(topology, topology.getControllerGroup(), reports));

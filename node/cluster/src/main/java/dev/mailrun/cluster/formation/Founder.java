@@ -63,7 +63,7 @@ public final class Founder {
   }
 
   public void start(List<String> seedAddresses) {
-    if (getReplicationFactor() != 3 && getReplicationFactor() != 5) {
+    if (!PlacementRules.isValidReplicationFactor(getReplicationFactor())) {
       onError.accept(
           createError(
               INVALID_ARGUMENT,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides, from the map alone, how an empty node may enter a cluster. */
 public final class JoinRules {
   static final String INVALID_LABEL =
-      "the node's name, zone, host ID and addresses must each have " + NodeLabels.RULE;
+      "the node's name, region, zone, host ID and addresses must each have " + NodeLabels.RULE;
 
   private JoinRules() {}
 

@@ -26,6 +26,7 @@ import java.util.function.BinaryOperator;
 public final class FailureDomains {
   /** The levels, from the outermost, whose separation has the highest priority. */
   public enum Level {
+    REGION,
     ZONE,
     HOST,
     /** Separates nodes whose host is misjudged, as while only some have their host ID. */
@@ -42,6 +43,8 @@ public final class FailureDomains {
   /** Nodes of 0.3.0 report no boot ID, and are no evidence of a second kernel. */
   private final boolean hasOneKernel;
 
+  private final long namedRegionCount;
+
   public FailureDomains(Collection<NodeInfo> nodes) {
     this.nodes = nodes;
     // A dead node may have the boot ID from before a reboot, so a live node's overwrites it.
@@ -56,11 +59,22 @@ public final class FailureDomains {
         .filter(node -> node.getBootId() != 0 && !node.getHostId().isEmpty())
         .forEach(node -> hostIdsByBootId.merge(node.getBootId(), node.getHostId(), chooseFirst));
     hasOneKernel = firstAddressesByBootId.size() == 1 && hostIdsByBootId.isEmpty();
+    namedRegionCount =
+        nodes.stream().map(NodeInfo::getRegion).filter(name -> !name.isEmpty()).distinct().count();
   }
 
-  /** Returns the names of the domains of {@code node}, in the order of {@link Level}. */
+  /**
+   * Returns the names of the domains of {@code node}, in the order of {@link Level}. One named
+   * region separates nothing, so the nodes of a cluster can get its name one by one.
+   */
   public List<String> getPath(NodeInfo node) {
-    return List.of(node.getZone(), getHost(node), getAddress(node));
+    String region = hasSeveralRegions() ? node.getRegion() : "";
+    // Regions may use the same names for their zones. No label has a space.
+    return List.of(region, region + " " + node.getZone(), getHost(node), getAddress(node));
+  }
+
+  public boolean hasSeveralRegions() {
+    return namedRegionCount > 1;
   }
 
   public String getHost(NodeInfo node) {

@@ -20,6 +20,7 @@ public final class NodeLabels {
     return !node.getName().isEmpty()
         && Stream.of(
                 node.getName(),
+                node.getRegion(),
                 node.getZone(),
                 node.getHostId(),
                 node.getPeerAddress(),

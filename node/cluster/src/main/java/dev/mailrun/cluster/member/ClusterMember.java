@@ -402,6 +402,7 @@ public final class ClusterMember {
       MemberSettings settings, int stateMachineVersion, ClusterSettings initialSettings) {
     return NodeInfo.newBuilder()
         .setName(settings.name())
+        .setRegion(settings.location().region())
         .setZone(settings.location().zone())
         .setHostId(settings.location().hostId())
         .setBootId(settings.location().bootId())

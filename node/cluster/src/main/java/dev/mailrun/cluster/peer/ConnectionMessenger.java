@@ -120,6 +120,24 @@ public final class ConnectionMessenger implements PeerMessenger {
     return peer == null ? 0 : peer.getRetransmissionCount();
   }
 
+  @Override
+  public void recordRoundTrip(int nodeId, long roundTripNanos) {
+    Peer peer = peers.get(nodeId);
+    if (peer != null && roundTripNanos > 0) {
+      peer.roundTripNanos.addSample(roundTripNanos, loop.getNanoTime());
+    }
+  }
+
+  @Override
+  public long getPropagationNanos(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    NodeInfo node = directory.findNode(nodeId);
+    NodeInfo self = identity == null ? null : directory.findNode(identity.nodeId());
+    return peer == null || node == null || self == null || node.getRegion().equals(self.getRegion())
+        ? 0
+        : peer.roundTripNanos.getMinimum();
+  }
+
   @Nullable Identity getIdentity() {
     return identity;
   }

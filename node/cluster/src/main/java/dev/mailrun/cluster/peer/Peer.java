@@ -63,6 +63,8 @@ final class Peer {
     void onFenced(FencedException cause);
   }
 
+  final RecentMinimum roundTripNanos;
+
   private final int nodeId;
   private final Host host;
   private final EventLoop loop;
@@ -84,6 +86,7 @@ final class Peer {
     this.nodeId = nodeId;
     this.host = host;
     this.loop = loop;
+    this.roundTripNanos = new RecentMinimum(loop.getNanoTime());
     this.nextConnectNanos = loop.getNanoTime();
   }
 

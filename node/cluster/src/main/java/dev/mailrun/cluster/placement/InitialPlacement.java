@@ -30,14 +30,17 @@ public final class InitialPlacement {
     var domains = new FailureDomains(nodes);
     List<NodeInfo> sorted =
         nodes.stream()
-            .sorted(Comparator.comparing(NodeInfo::getZone).thenComparing(NodeInfo::getName))
+            .sorted(
+                Comparator.comparing(NodeInfo::getRegion)
+                    .thenComparing(NodeInfo::getZone)
+                    .thenComparing(NodeInfo::getName))
             .toList();
     for (NodeInfo node : interleaveDomains(sorted, domains, 0)) {
       ring.add(
           node.toBuilder().setId(ring.size() + 1).setState(NodeState.NODE_STATE_ACTIVE).build());
     }
     paths = ring.stream().map(domains::getPath).toList();
-    spreadRule = new SpreadRule(paths);
+    spreadRule = new SpreadRule(paths, List.of());
   }
 
   /** Takes a node from each domain at {@code depth} in turn, and does the same within each. */

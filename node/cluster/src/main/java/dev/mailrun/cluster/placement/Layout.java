@@ -38,12 +38,15 @@ final class Layout {
     this.lastPartitionId = topology.getLastPartitionId();
     List<NodeInfo> nodes = topology.getMap().getNodesList();
     var domains = new FailureDomains(nodes);
+    List<String> leaderRegions = topology.getMap().getLeaderRegionsList();
     nodes.forEach(
         node ->
             nodesById.put(
-                node.getId(), new PlannedNode(node, domains.getPath(node), observations)));
+                node.getId(),
+                new PlannedNode(node, domains.getPath(node), leaderRegions, observations)));
     this.servingNodes = nodesById.values().stream().filter(PlannedNode::isServing).toList();
-    this.spreadRule = new SpreadRule(servingNodes.stream().map(node -> node.path).toList());
+    this.spreadRule =
+        new SpreadRule(servingNodes.stream().map(node -> node.path).toList(), leaderRegions);
     this.stayingNodeCount = (int) nodesById.values().stream().filter(n -> !n.leaving).count();
     List<Integer> controllerIds = Topology.getDesiredNodeIds(topology.getControllerGroup());
     this.controllerCount = controllerIds.size();
@@ -70,10 +73,18 @@ final class Layout {
   }
 
   /**
-   * Returns the members among which {@link LeaderBalancer} chooses the group's preferred leader.
+   * Returns the members among which {@link LeaderBalancer} chooses the group's preferred leader:
+   * those of the best leader region that has one in sync, or a better region.
    */
   List<PlannedNode> listEligibleLeaders(PlannedGroup group) {
-    return group.members.stream().filter(PlannedNode::isServing).toList();
+    List<PlannedNode> serving = group.members.stream().filter(PlannedNode::isServing).toList();
+    int bestRank =
+        serving.stream()
+            .filter(group::isInSync)
+            .mapToInt(member -> member.leaderRank)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return serving.stream().filter(member -> member.leaderRank <= bestRank).toList();
   }
 
   ClusterMap getBaseMap() {
@@ -126,6 +137,15 @@ final class Layout {
   int computeSpreadPenalty(PlannedGroup group, @Nullable PlannedNode removed, PlannedNode added) {
     return spreadRule.computePenalty(
         countMembersAfterMove(group, removed), group.members, removed, added, node -> node.path);
+  }
+
+  /** Returns the penalty of {@code member} under the limits for a group of {@code size}. */
+  int computePenaltyAtSize(PlannedGroup group, PlannedNode member, int size) {
+    return spreadRule.computePenalty(size, group.members, member, member, node -> node.path);
+  }
+
+  boolean hasUnknownRegions() {
+    return spreadRule.hasUnknownRegions();
   }
 
   private static int countMembersAfterMove(PlannedGroup group, @Nullable PlannedNode removed) {

@@ -23,6 +23,10 @@ public final class PlacementRules {
 
   private PlacementRules() {}
 
+  public static boolean isValidReplicationFactor(int factor) {
+    return factor == 3 || factor == 5;
+  }
+
   /** Returns how many moves, or splits, may be in progress in the whole cluster. */
   static int getConcurrencyLimit(int nodeCount) {
     return Math.max(6, nodeCount / 8);

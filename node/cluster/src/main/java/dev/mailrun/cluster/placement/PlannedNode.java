@@ -15,6 +15,9 @@ final class PlannedNode {
   /** The failure domains, from the outermost. */
   final List<String> path;
 
+  /** The index of the region among the leader regions, or their number if it is none of them. */
+  final int leaderRank;
+
   final boolean alive;
   final boolean leaving;
   final boolean lost;
@@ -30,9 +33,12 @@ final class PlannedNode {
   private final Map<Integer, Integer> sharedPartitionCounts = new HashMap<>();
   private long dataBytes;
 
-  PlannedNode(NodeInfo info, List<String> path, Observations observations) {
+  PlannedNode(
+      NodeInfo info, List<String> path, List<String> leaderRegions, Observations observations) {
     this.id = info.getId();
     this.path = path;
+    int regionIndex = leaderRegions.indexOf(info.getRegion());
+    this.leaderRank = regionIndex < 0 ? leaderRegions.size() : regionIndex;
     this.alive = info.getState() != NodeState.NODE_STATE_DEAD;
     this.leaving = info.getIntent() != NodeIntent.NODE_INTENT_SERVE;
     this.lost = observations.lostNodeIds().contains(id);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RepairPlanner {
   /**
    * Keeps the first node of a new zone from receiving a replica of every partition. It does not
-   * limit a move that takes two replicas off one host.
+   * limit a move that improves the spread over regions or hosts.
    */
   private static final double MAX_FIX_WEIGHT_RATIO = 2;
 
@@ -93,7 +93,7 @@ final class RepairPlanner {
 
   /**
    * Removes the members that are lost or leaving, and then those that share the most domains. Among
-   * equal ones, the preferred leader stays.
+   * equal ones, those of the leader regions and the preferred leader stay.
    */
   private void shrinkGroup(PlannedGroup group, int properSize) {
     while (group.members.size() > properSize) {
@@ -102,7 +102,10 @@ final class RepairPlanner {
               group.members.reversed(),
               Comparator.<PlannedNode, Boolean>comparing(member -> member.lost || member.leaving)
                   .thenComparing(member -> !member.alive)
-                  .thenComparingInt(member -> layout.computeViolation(group, member, member)));
+                  .thenComparingInt(
+                      member -> layout.computePenaltyAtSize(group, member, properSize))
+                  .thenComparingInt(member -> layout.computeViolation(group, member, member))
+                  .thenComparingInt(member -> member.leaderRank));
       layout.replaceMember(group, worst, null);
     }
   }
@@ -137,18 +140,25 @@ final class RepairPlanner {
 
   private @Nullable Move findFix(PlannedGroup group, PlannedNode source) {
     int violation = layout.computeViolation(group, source, source);
-    int hostPenalty = computeHostPenalty(group, source, source);
+    int penalty = layout.computeSpreadPenalty(group, source, source);
     return findPreferredMove(
         group,
         source,
         node ->
             layout.computeViolation(group, source, node) < violation
-                && (node.replicaWeight <= MAX_FIX_WEIGHT_RATIO * meanWeight
-                    || computeHostPenalty(group, source, node) < hostPenalty));
+                && isFixAllowed(node, penalty, layout.computeSpreadPenalty(group, source, node)));
   }
 
-  private int computeHostPenalty(PlannedGroup group, PlannedNode source, PlannedNode destination) {
-    return SpreadRule.getHostPenalty(layout.computeSpreadPenalty(group, source, destination));
+  /** While nodes get their regions one by one, a move for regions alone could join two zones. */
+  private boolean isFixAllowed(PlannedNode destination, int oldPenalty, int newPenalty) {
+    int regionGain =
+        SpreadRule.getRegionPenalty(oldPenalty) - SpreadRule.getRegionPenalty(newPenalty);
+    if (regionGain > 0 && !layout.hasUnknownRegions()) {
+      return true;
+    }
+    return (regionGain == 0 || oldPenalty - newPenalty > regionGain)
+        && (destination.replicaWeight <= MAX_FIX_WEIGHT_RATIO * meanWeight
+            || SpreadRule.getHostPenalty(newPenalty) < SpreadRule.getHostPenalty(oldPenalty));
   }
 
   /**

@@ -46,6 +46,7 @@ class GroupRecoveryTest {
             List.of(1, 2, 3),
             List.of(4),
             List.of(),
+            false,
             1,
             changePending,
             10,

@@ -46,7 +46,7 @@ class ReconfigurationTest {
           """)
   void choosesTheNextSafeStep(
       String voters, String learners, String lagging, String desired, String expected) {
-    assertThat(chooseStep(voters, learners, "", lagging, desired)).isEqualTo(expected);
+    assertThat(chooseStep(voters, learners, "", lagging, desired, false)).isEqualTo(expected);
   }
 
   /** Node 4 is replacing node 3, among voters 1 to 4. */
@@ -67,11 +67,42 @@ class ReconfigurationTest {
           """)
   void jointConfigurationEndsWithoutLosingItsQuorum(
       String lagging, String desired, String expected) {
-    assertThat(chooseStep("1234", "", "34", lagging, desired)).isEqualTo(expected);
+    assertThat(chooseStep("1234", "", "34", lagging, desired, true)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          voters, learners, joint, lagging, desired, expected
+          123,    45,       '',    5,       12345,   none
+          123,    45,       '',    '',      12345,   PROMOTE_TWO_LEARNERS 4 for 5
+          12345,  '',       45,    24,      12345,   PROMOTE_LEARNER 4
+          12345,  '',       45,    5,       12346,   PROMOTE_LEARNER 4
+          12345,  '',       '',    '',      123,     REMOVE_TWO_VOTERS 4 for 5
+          12345,  '',       45,    24,      123,     REMOVE_TWO_VOTERS 4 for 5
+          12345,  '',       45,    2,       136,     PROMOTE_LEARNER 4
+          12345,  '',       '',    '',      234,     none
+          12345,  '',       '',    2,       123,     none
+          """)
+  void resizeNeverHasFourVoters(
+      String voters,
+      String learners,
+      String joint,
+      String lagging,
+      String desired,
+      String expected) {
+    assertThat(chooseStep(voters, learners, joint, lagging, desired, true)).isEqualTo(expected);
   }
 
   private static String chooseStep(
-      String voters, String learners, String jointVoters, String lagging, String desired) {
+      String voters,
+      String learners,
+      String jointVoters,
+      String lagging,
+      String desired,
+      boolean canResizeJointly) {
     List<ReplicaStatus.Follower> followers =
         Stream.concat(parseIds(voters).stream(), parseIds(learners).stream())
             .filter(id -> id != LEADER_ID)
@@ -87,6 +118,7 @@ class ReconfigurationTest {
             parseIds(voters),
             parseIds(learners),
             parseIds(jointVoters),
+            !jointVoters.isEmpty() && voters.length() % 2 == 1,
             1,
             false,
             1,
@@ -96,7 +128,8 @@ class ReconfigurationTest {
             0,
             followers);
 
-    return Reconfiguration.chooseNext(leader, LEADER_ID, parseIds(desired), SERVING_NODE_COUNT)
+    return Reconfiguration.chooseNext(
+            leader, LEADER_ID, parseIds(desired), SERVING_NODE_COUNT, canResizeJointly)
         .map(
             next ->
                 next.action()

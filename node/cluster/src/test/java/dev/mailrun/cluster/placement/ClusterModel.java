@@ -239,7 +239,7 @@ final class ClusterModel {
     return next.build();
   }
 
-  private void editNode(int nodeId, UnaryOperator<NodeInfo.Builder> edit) {
+  void editNode(int nodeId, UnaryOperator<NodeInfo.Builder> edit) {
     NodeInfo.Builder node = edit.apply(map.getNodes(nodeId - 1).toBuilder());
     map = map.toBuilder().setNodes(nodeId - 1, node).build();
   }

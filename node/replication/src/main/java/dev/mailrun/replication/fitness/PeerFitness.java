@@ -92,6 +92,9 @@ public final class PeerFitness {
         peer.offsetEchoed ? offsetMicros : Math.min(offsetMicros, peer.clockOffsetMicros);
     peer.offsetEchoed = false;
     long sampleMicros = report.hasEchoedMicros() ? nowMicros - report.getEchoedMicros() : 0;
+    messenger.recordRoundTrip(nodeId, 1_000 * sampleMicros);
+    // The operator has chosen the distance between regions, so it is no impairment.
+    sampleMicros = Math.max(0, sampleMicros - messenger.getPropagationNanos(nodeId) / 1_000);
     peer.roundTripMicros = Math.max(sampleMicros, peer.silentTicks == 0 ? peer.roundTripMicros : 0);
     peer.report = report;
     peer.silentTicks = 0;

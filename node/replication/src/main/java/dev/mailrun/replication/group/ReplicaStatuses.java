@@ -20,6 +20,7 @@ public final class ReplicaStatuses {
         applier.getMembership().voters(),
         applier.getMembership().learners(),
         applier.getMembership().jointVoters(),
+        applier.getMembership().resizing(),
         applier.getOutline().getConfigurationVersion(),
         applier.hasPendingChange(),
         group.getLastIndex(),

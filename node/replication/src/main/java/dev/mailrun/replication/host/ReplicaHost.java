@@ -323,13 +323,32 @@ public final class ReplicaHost implements ReplicaManager {
         groupId,
         (group, leader) -> {
           Membership current = leader.getMembership();
-          Membership next = current;
-          for (int nodeId : nodeIds) {
-            next = next.withVoter(nodeId);
-          }
-          return current.voters().equals(List.of(context.nodeId))
+          Membership next =
+              current.voters().equals(List.of(context.nodeId))
+                  ? current.withVoter(nodeIds.getFirst()).withVoter(nodeIds.getLast())
+                  : current.withResize(nodeIds);
+          return current.jointVoters().isEmpty()
               && nodeIds.stream().allMatch(nodeId -> isPromotable(group, current, nodeId))
               && leader.proposeMembership(next) != 0;
+        });
+  }
+
+  @Override
+  public boolean removeVoters(int groupId, List<Integer> nodeIds) {
+    return startChange(
+        groupId,
+        (_, leader) -> {
+          Membership current = leader.getMembership();
+          if (nodeIds.contains(context.nodeId) || !current.voters().containsAll(nodeIds)) {
+            return false;
+          }
+          Membership joint = current.withResize(nodeIds);
+          return current.jointVoters().isEmpty()
+              ? leader.proposeMembership(joint) != 0
+              : current.equals(joint)
+                  && leader.proposeMembership(
+                          current.without(nodeIds.getFirst()).without(nodeIds.getLast()))
+                      != 0;
         });
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.cluster.map.FailureDomains;
+import dev.mailrun.cluster.map.Regions;
 import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.member.DiskMonitor;
 import dev.mailrun.cluster.wire.ClusterStatus;
@@ -50,9 +51,19 @@ final class ClusterJson {
     if (SettingsEdits.isInitialized(status.getSettings())) {
       writeSettings(json, status.getSettings());
     }
-    var domains =
-        new FailureDomains(status.getNodesList().stream().map(NodeStatus::getInfo).toList());
-    writeCriticalHosts(json, status, domains);
+    List<NodeInfo> nodes = status.getNodesList().stream().map(NodeStatus::getInfo).toList();
+    List<PartitionInfo> groups =
+        Stream.concat(Stream.of(status.getController()), status.getPartitionsList().stream())
+            .map(PartitionStatus::getInfo)
+            .toList();
+    var domains = new FailureDomains(nodes);
+    writeCriticalHosts(json, groups, domains);
+    json.writeArrayFieldStart("leaderRegions");
+    for (String region : status.getLeaderRegionsList()) {
+      json.writeString(region);
+    }
+    json.writeEndArray();
+    Json.writeList(json, "regions", Regions.assessLosses(nodes, groups), ClusterJson::writeRegion);
     Json.writeList(
         json, "nodes", status.getNodesList(), (element, node) -> writeNode(element, node, domains));
     Json.writeList(json, "partitions", status.getPartitionsList(), ClusterJson::writePartition);
@@ -82,11 +93,7 @@ final class ClusterJson {
   }
 
   private static void writeCriticalHosts(
-      JsonGenerator json, ClusterStatus status, FailureDomains domains) throws IOException {
-    List<PartitionInfo> groups =
-        Stream.concat(Stream.of(status.getController()), status.getPartitionsList().stream())
-            .map(PartitionStatus::getInfo)
-            .toList();
+      JsonGenerator json, List<PartitionInfo> groups, FailureDomains domains) throws IOException {
     Json.writeList(
         json,
         "criticalHosts",
@@ -97,11 +104,19 @@ final class ClusterJson {
         });
   }
 
+  private static void writeRegion(JsonGenerator json, Regions.Loss loss) throws IOException {
+    json.writeStringField("name", loss.region());
+    json.writeNumberField("nodeCount", loss.nodeCount());
+    json.writeNumberField("criticalGroupCount", loss.criticalGroupCount());
+    json.writeBooleanField("lossKeepsNodeMajority", loss.keepsNodeMajority());
+  }
+
   private static void writeNode(JsonGenerator json, NodeStatus node, FailureDomains domains)
       throws IOException {
     NodeInfo info = node.getInfo();
     json.writeNumberField("id", info.getId());
     json.writeStringField("name", info.getName());
+    json.writeStringField("region", info.getRegion());
     json.writeStringField("zone", info.getZone());
     json.writeStringField("host", domains.getHost(info));
     Json.writeEnum(json, "state", info.getState(), "NODE_STATE_");

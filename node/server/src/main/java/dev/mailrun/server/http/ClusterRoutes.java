@@ -12,6 +12,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mailrun.cluster.ClusterAdmin;
+import dev.mailrun.cluster.map.NodeLabels;
 import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that show the cluster and change its membership. */
 final class ClusterRoutes {
+  private static final int MAX_LEADER_REGIONS = 16;
+
   private final ClusterAdmin admin;
   private final Supplier<BackupService.@Nullable Health> backupHealth;
 
@@ -45,6 +48,7 @@ final class ClusterRoutes {
         Route.of(GET, "/v1/cluster", Permission.READ, this::showStatus),
         Route.of(POST, "/v1/cluster/init", Permission.ADMIN, this::initializeCluster),
         Route.of(POST, "/v1/cluster/settings", Permission.ADMIN, this::changeSettings),
+        Route.of(POST, "/v1/cluster/placement", Permission.ADMIN, this::changePlacement),
         Route.of(POST, "/v1/cluster/correct-time", Permission.ADMIN, this::correctTime),
         createHoldRoute("hold", true),
         createHoldRoute("release", false),
@@ -89,6 +93,24 @@ final class ClusterRoutes {
         .setHistoryRetentionMs(body.getPositiveLong("historyRetentionMs"))
         .setRunQuotaBytes(body.getPositiveLong("runQuotaBytes"))
         .setKeyBufferTimeoutMs(body.getPositiveLong("keyBufferTimeoutMs"));
+    execute(exchange, request);
+  }
+
+  private void changePlacement(Exchange exchange) {
+    JsonBody body = exchange.parseJsonBody("replicationFactor", "leaderRegions");
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    var change = request.getChangePlacementBuilder();
+    change.setReplicationFactor(
+        Math.clamp(body.getPositiveLong("replicationFactor"), 0, Integer.MAX_VALUE));
+    List<String> regions = body.getStringList("leaderRegions");
+    if (regions != null) {
+      if (regions.size() > MAX_LEADER_REGIONS || !regions.stream().allMatch(NodeLabels::isValid)) {
+        throw Problem.invalidArgument(
+            "leaderRegions must have at most %d names of %s"
+                .formatted(MAX_LEADER_REGIONS, NodeLabels.RULE));
+      }
+      change.setSetsLeaderRegions(true).addAllLeaderRegions(regions);
+    }
     execute(exchange, request);
   }
 

@@ -3,6 +3,7 @@ package dev.mailrun.server.http;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,6 +89,28 @@ public final class JsonBody {
       }
       if (parser.currentToken() != JsonToken.END_OBJECT) {
         throw Problem.invalidArgument("The field \"" + field + "\" must be an object of strings");
+      }
+      return strings;
+    } catch (IOException e) {
+      throw Json.describeSyntaxError(e);
+    }
+  }
+
+  /** Returns the elements of an array of strings, or null if the field is absent. */
+  @Nullable List<String> getStringList(String field) {
+    Value value = values.get(field);
+    if (value == null || value.type() == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    List<String> strings = new ArrayList<>();
+    try (JsonParser parser = Json.createParser(value.source())) {
+      if (parser.nextToken() == JsonToken.START_ARRAY) {
+        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+          strings.add(parser.getText());
+        }
+      }
+      if (parser.currentToken() != JsonToken.END_ARRAY) {
+        throw Problem.invalidArgument("The field \"" + field + "\" must be an array of strings");
       }
       return strings;
     } catch (IOException e) {

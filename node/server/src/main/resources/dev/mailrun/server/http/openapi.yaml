@@ -596,6 +596,33 @@ paths:
         "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/placement:
+    post:
+      operationId: changePlacement
+      summary: Change the replication factor or the leader regions
+      x-right: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                replicationFactor: {type: integer, enum: [3, 5]}
+                leaderRegions:
+                  type: array
+                  description: The best first. An empty array lets all regions lead.
+                  maxItems: 16
+                  items: {type: string}
+      responses:
+        "200":
+          description: The change is stored. Replicas and leaders move until the cluster has settled.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "400": {$ref: "#/components/responses/Problem"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/timeouts/hold:
     post:
       operationId: holdClusterTimeouts
@@ -1586,6 +1613,7 @@ components:
       properties:
         id: {type: integer}
         name: {type: string}
+        region: {type: string}
         zone: {type: string}
         host: {type: string}
         state: {type: string, enum: [active, draining, dead]}
@@ -1658,6 +1686,18 @@ components:
             failure: {type: string, description: Why the last attempt failed.}
         restored: {type: boolean, description: Restored runs record only certain or chosen versions.}
         chosenVersions: {type: object, additionalProperties: {type: integer}}
+        leaderRegions: {type: array, items: {type: string}}
+        regions:
+          type: array
+          description: The named regions, and the effect of losing each with all dead nodes and those without a region.
+          items:
+            type: object
+            required: [name, nodeCount, criticalGroupCount, lossKeepsNodeMajority]
+            properties:
+              name: {type: string}
+              nodeCount: {type: integer}
+              criticalGroupCount: {type: integer, description: The groups that would lack a majority. 0 means that the cluster survives.}
+              lossKeepsNodeMajority: {type: boolean, description: The other nodes can establish cluster time after they all restart.}
         criticalHosts:
           type: array
           description: The hosts without which some partitions, or the controller group, lack a majority.

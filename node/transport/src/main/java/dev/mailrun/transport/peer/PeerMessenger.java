@@ -28,6 +28,17 @@ public interface PeerMessenger {
     return 0;
   }
 
+  /** Takes the duration of a round trip to the peer, including all queues. */
+  default void recordRoundTrip(int nodeId, long roundTripNanos) {}
+
+  /**
+   * Returns the part of a round trip that the distance to the peer's region explains: the shortest
+   * one of the last minutes, or 0 for a peer in this node's region.
+   */
+  default long getPropagationNanos(int nodeId) {
+    return 0;
+  }
+
   /** Receives the messages of one channel. */
   interface Receiver {
     void onMessage(int nodeId, ByteString message) throws InvalidProtocolBufferException;

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param spareCount the machines that may join later
  * @param zoneCount 0 or 3
  * @param hostIds the host of each node and spare, or empty if each has its own
+ * @param regionIndexes the region of each node and spare, or empty without regions
  * @param specializedWorkers whether each worker hosts only one of the workflows
  * @param smallBuffers whether log segments and retained logs are so small that checkpoints and
  *     snapshots happen within seconds
@@ -23,6 +24,7 @@ public record ClusterShape(
     int spareCount,
     int zoneCount,
     List<Integer> hostIds,
+    List<Integer> regionIndexes,
     int replicationFactor,
     int partitionCount,
     int workerCount,
@@ -82,6 +84,44 @@ public record ClusterShape(
     return shape.copyWith(3, shape.hostIds, shape.limits);
   }
 
+  /**
+   * Draws three regions with a worker each. They have two nodes each, or one of them has most of
+   * the nodes, or one has a single node.
+   */
+  public static ClusterShape drawWithRegions(RandomGenerator random, int replicationFactor) {
+    List<Integer> nodeCounts =
+        new ArrayList<>(
+            List.of(List.of(2, 2, 2), List.of(6, 2, 1), List.of(3, 3, 1)).get(random.nextInt(3)));
+    Collections.shuffle(nodeCounts, random);
+    List<Integer> regionIndexes = new ArrayList<>();
+    for (int index = 0; index < nodeCounts.size(); index++) {
+      regionIndexes.addAll(Collections.nCopies(nodeCounts.get(index), index));
+    }
+    // The first nodes are the seeds, which are in all regions.
+    for (int index = 0; index < nodeCounts.size(); index++) {
+      regionIndexes.remove(Integer.valueOf(index));
+      regionIndexes.add(index, index);
+    }
+    int nodeCount = regionIndexes.size();
+    regionIndexes.addAll(List.of(0, 2));
+    ClusterShape shape = draw(random);
+    return new ClusterShape(
+        nodeCount,
+        shape.spareCount,
+        0,
+        List.of(),
+        List.copyOf(regionIndexes),
+        replicationFactor,
+        nodeCount,
+        nodeCounts.size(),
+        false,
+        shape.networkLatency,
+        shape.diskLatency,
+        shape.smallBuffers,
+        shape.policy,
+        DrawnLimits.PRODUCTION);
+  }
+
   public ClusterShape withLimits(DrawnLimits newLimits) {
     return copyWith(zoneCount, hostIds, newLimits);
   }
@@ -92,6 +132,7 @@ public record ClusterShape(
         spareCount,
         newZoneCount,
         newHostIds,
+        regionIndexes,
         replicationFactor,
         partitionCount,
         workerCount,
@@ -128,6 +169,7 @@ public record ClusterShape(
         nodeCount,
         2,
         large && random.nextInt(4) != 0 ? 3 : 0,
+        List.of(),
         List.of(),
         replicationFactor,
         large ? nodeCount : 1 + random.nextInt(4),

@@ -46,6 +46,9 @@ final class NodeConfigs {
         new MemberSettings(
             name,
             new NodeLocation(
+                shape.regionIndexes().isEmpty()
+                    ? ""
+                    : SimulatedNetwork.REGION_NAMES.get(shape.regionIndexes().get(index)),
                 shape.zoneCount() == 0 ? "" : "zone" + index % shape.zoneCount(),
                 "",
                 shape.hostIds().isEmpty() ? 0 : shape.hostIds().get(index)),

@@ -52,6 +52,7 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(scheduler, random.split(), shape.networkLatency());
     for (int i = 0; i < shape.nodeCount() + shape.spareCount(); i++) {
       Machine machine = network.addMachine(NodeConfigs.getNodeName(i));
+      machine.setRegionIndex(shape.regionIndexes().isEmpty() ? 0 : shape.regionIndexes().get(i));
       (i < shape.nodeCount() ? nodes : spareNodes)
           .add(
               new SimulatedNode(
@@ -65,11 +66,27 @@ public final class SimulatedCluster {
     for (int i = 1; i <= shape.workerCount(); i++) {
       List<WorkflowDefinition<?>> hosted =
           shape.specializedWorkers() ? List.of(workflows.get(i % workflows.size())) : workflows;
-      workers.add(new SimulatedWorker(network.addMachine("worker" + i), seeds, hosted));
+      workers.add(new SimulatedWorker(addMachine("worker", i), seeds, hosted));
     }
     for (int i = 1; i <= CLIENT_COUNT; i++) {
-      clients.add(createClient(network.addMachine("client" + i), seeds));
+      clients.add(createClient(addMachine("client", i), seeds));
     }
+  }
+
+  /** Assigns the regions in turn. */
+  private Machine addMachine(String role, int number) {
+    Machine machine = network.addMachine(role + number);
+    if (!shape.regionIndexes().isEmpty()) {
+      machine.setRegionIndex((number - 1) % SimulatedNetwork.REGION_NAMES.size());
+    }
+    return machine;
+  }
+
+  /** Starts an SDK client that no workload uses. */
+  public Gateway addClient(int regionIndex) {
+    Machine machine = network.addMachine("client-" + network.getMachines().size());
+    machine.setRegionIndex(regionIndex);
+    return createClient(machine, NodeConfigs.listClientSeeds(shape));
   }
 
   private static Gateway createClient(Machine machine, List<String> seeds) {

@@ -19,6 +19,7 @@ public final class Machine {
   final Map<Machine, Integer> blockCounts = new HashMap<>();
 
   boolean powered = true;
+  private int regionIndex;
   Latency extraNetworkLatency = Latency.NONE;
   double peerFrameFaultProbability;
   private double packetLossProbability;
@@ -68,6 +69,15 @@ public final class Machine {
 
   private static String replaceHost(String address, String host) {
     return host + address.substring(address.lastIndexOf(':'));
+  }
+
+  /** Returns an index into {@link SimulatedNetwork#REGION_NAMES}, which is 0 unless it was set. */
+  public int getRegionIndex() {
+    return regionIndex;
+  }
+
+  public void setRegionIndex(int regionIndex) {
+    this.regionIndex = regionIndex;
   }
 
   /** Delays every frame that the machine sends. */

@@ -65,8 +65,14 @@ final class SimulatedConnection implements Connection {
     SimulatedConnection connection = new SimulatedConnection(process, address);
     connection.handler = handler;
     connection.network.scheduler.scheduleAt(
-        connection.network.drawArrivalNanos(process.machine), () -> connection.attemptConnect(1));
+        connection.drawArrivalNanos(), () -> connection.attemptConnect(1));
     return connection;
+  }
+
+  private long drawArrivalNanos() {
+    Machine remote = peer == null ? network.findMachine(listenAddress) : peer.process.machine;
+    // A test may add the remote machine while the connection is being opened.
+    return network.drawArrivalNanos(process.machine, remote == null ? process.machine : remote);
   }
 
   private void attemptConnect(int attempt) {
@@ -123,9 +129,7 @@ final class SimulatedConnection implements Connection {
 
   private void enqueue(Segment segment) {
     if (!closed) {
-      long arrivalNanos =
-          network.drawArrivalNanos(process.machine)
-              + process.machine.enqueueFrame(getSizeBytes(segment));
+      long arrivalNanos = drawArrivalNanos() + process.machine.enqueueFrame(getSizeBytes(segment));
       long lossDelayNanos = process.machine.drawLossDelayNanos();
       retransmissionCount += Long.signum(lossDelayNanos);
       outbound.add(new QueuedSegment(arrivalNanos + lossDelayNanos, segment));

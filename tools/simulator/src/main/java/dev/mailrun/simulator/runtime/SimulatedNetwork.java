@@ -18,6 +18,11 @@ public final class SimulatedNetwork {
   /** Only frames on this port may be dropped or repeated within a connection. */
   public static final String PEER_PORT_SUFFIX = ":7422";
 
+  public static final List<String> REGION_NAMES = List.of("east", "central", "west");
+
+  /** By the indexes of two regions. */
+  private static final int[][] ROUND_TRIP_MILLIS = {{0, 20, 60}, {20, 0, 70}, {60, 70, 0}};
+
   record Listener(SimulatedProcess process, Supplier<ConnectionHandler> handlerFactory) {}
 
   final Scheduler scheduler;
@@ -91,15 +96,19 @@ public final class SimulatedNetwork {
     return target.powered && source.blockCounts.getOrDefault(target, 0) == 0;
   }
 
-  long drawArrivalNanos(Machine source) {
+  long drawArrivalNanos(Machine source, Machine target) {
     return scheduler.getNowNanos()
+        + ROUND_TRIP_MILLIS[source.getRegionIndex()][target.getRegionIndex()] * 1_000_000L / 2
         + baseLatency.drawNanos(random)
         + source.extraNetworkLatency.drawNanos(random);
   }
 
   Machine getMachine(String address) {
-    String name = address.substring(0, address.lastIndexOf(':'));
-    return Objects.requireNonNull(machinesByName.get(name), address);
+    return Objects.requireNonNull(findMachine(address), address);
+  }
+
+  @Nullable Machine findMachine(String address) {
+    return machinesByName.get(address.substring(0, address.lastIndexOf(':')));
   }
 
   Closeable listen(String address, Listener listener) {

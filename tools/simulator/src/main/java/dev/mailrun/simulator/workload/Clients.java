@@ -221,7 +221,7 @@ public final class Clients {
     return StartRun.newBuilder().setWorkflow(workflow).setInput(input).build();
   }
 
-  private static SendEvent.Builder createSend(String name, String referenceId) {
+  static SendEvent.Builder createSend(String name, String referenceId) {
     ByteString data = ByteString.copyFromUtf8(SendAttempt.createPayload(name, referenceId));
     return SendEvent.newBuilder()
         .setName(name)

@@ -2,6 +2,7 @@ package dev.mailrun.simulator.workload;
 
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
+import dev.mailrun.cluster.wire.ChangePlacementRequest;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -195,6 +196,12 @@ public final class Operator {
     request.getChangeSettingsBuilder().setChanges(changes);
     cluster.waitUntil(
         "the settings have " + changes, () -> attemptAdminRequest(request.build()), TIMEOUT);
+  }
+
+  /** Repeats `cluster placement` until the controller has stored it. */
+  public void changePlacement(ChangePlacementRequest.Builder change) {
+    AdminRequest request = AdminRequest.newBuilder().setChangePlacement(change).build();
+    cluster.waitUntil("the placement has " + change, () -> attemptAdminRequest(request), TIMEOUT);
   }
 
   private boolean attemptAdminRequest(AdminRequest request) {

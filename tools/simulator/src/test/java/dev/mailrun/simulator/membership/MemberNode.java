@@ -97,7 +97,7 @@ final class MemberNode {
     var settings =
         new MemberSettings(
             name,
-            new NodeLocation(zone, "", 0),
+            new NodeLocation("", zone, "", 0),
             getPeerAddress(),
             getPeerAddress(),
             machine + ":7421",

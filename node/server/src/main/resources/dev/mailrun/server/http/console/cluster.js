@@ -51,6 +51,7 @@ const CHARTS = [
 const NODE_COLUMNS = {
   Node: (node) => createName(node.name),
   State: (node) => createBadge(node.state),
+  Region: (node) => createName(node.region),
   Zone: (node) => createName(node.zone),
   Host: (node) => createName(node.host),
   Address: (node) => createName(node.httpAddress),
