@@ -139,3 +139,25 @@ A postponement now needs a real suspension, where it is right in true time, or a
 ## What remains
 
 Both clocks of a majority of a partition's voters can stop together with the worker's, and `currentTime()` lags with cluster time.
+
+## A wait that outlasts its shown deadline
+
+After a real suspension of all machines, a wait that opens during the lag ends `postponedMs` after its shown deadline. I looked again for a
+mechanism that removes this, and built none. Take the two histories of [a fixed deadline](#a-fixed-deadline), with a wall clock step or a suspension
+of S, and a timeout D that is shorter than the quarantine. The nodes see the same messages and clocks in both until the wait has ended.
+
+- A wait that lasts D, in both histories, ends at the true time T + D after a step, and T + S + D after a suspension.
+- Whatever the nodes show while it is open is the same number in both. So it is wrong by S in one, or the wait does not last D in one.
+
+Every design therefore gives up one of: a shown deadline, its truth in both histories, or the duration.
+
+| Option | What it gives up |
+|---|---|
+| Show no deadline until time is confirmed | A wait shorter than the quarantine of 15 minutes never has one. One fast wall clock beside a dead node hides every new deadline for as long as the node is down, although that deadline is exact |
+| Show the deadline as provisional, and replace it at the catch-up | It then moves, which is the original bug. The wait ends at the same moment as now |
+| Show T + S + D, and expire there | After a wrong step of a day, a timeout of a minute lasts a day |
+| Show T + D, and expire there | After a suspension, the catch-up ends the wait up to D early, and cancels an order whose payment is in time |
+| **Show T + D, keep it, and report the postponement** | In the suspension only, the shown deadline is a lower bound |
+
+The last is the only one that is never early, never moves a number, and costs nothing under the clock faults that the promises cover. What removes the
+case is evidence, and every source is already used: a node or worker that kept running, `CLOCK_BOOTTIME`, and `cluster correct-time`.

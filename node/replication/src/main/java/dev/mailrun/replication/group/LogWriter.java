@@ -1,10 +1,12 @@
 package dev.mailrun.replication.group;
 
+import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.log.RecordBatch;
 import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.storage.directory.LogEnd;
 import dev.mailrun.storage.directory.StateFile;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Group commit: one write and one sync carry the records of all groups. The next batch accumulates
  * in the groups' logs while one is in flight.
+ *
+ * <p>A voter that receives this node's marks can reveal a later rollback of the disk. For one that
+ * does not, the state file must, also after a power loss. So a batch of that voter's groups is
+ * complete only once the state file is synced too.
  */
 public final class LogWriter {
   private static final long STATE_FILE_SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -53,12 +59,15 @@ public final class LogWriter {
     runOnWriter(context.wal::trimSpareSegments, () -> {});
   }
 
-  /** Syncs the state file in the background, at most once a second. No commit waits for that. */
+  /**
+   * Syncs the state file in the background once a second, and at once when a voter stops receiving
+   * marks, since an earlier batch may still be committed.
+   */
   public void syncStateFileIfDue() {
     long position = context.peers.ledger.getOwnMark().getPosition();
     if (!syncingStateFile
         && position != stateFilePosition
-        && context.getNanoTime() - stateFileDueNanos >= 0) {
+        && (context.getNanoTime() - stateFileDueNanos >= 0 || needsDurableMark(groups.values()))) {
       syncingStateFile = true;
       stateFilePosition = position;
       stateFileDueNanos = context.getNanoTime() + STATE_FILE_SYNC_INTERVAL_NANOS;
@@ -76,7 +85,8 @@ public final class LogWriter {
     }
     RecordBatch batch = new RecordBatch(endPosition);
     List<Runnable> completions = new ArrayList<>();
-    StateFile.Mark mark = addGroupRecords(batch, completions);
+    List<Group> dirtyGroups = new ArrayList<>();
+    StateFile.Mark mark = addGroupRecords(batch, completions, dirtyGroups);
     if (context.peers.ledger.isDirty()) {
       context.peers.ledger.writeTo(batch);
       completions.addFirst(context.peers::onLedgerSynced);
@@ -98,17 +108,44 @@ public final class LogWriter {
           }
         },
         () -> {
-          syncCount++;
-          syncTimer.stop();
-          completions.forEach(Runnable::run);
-          context.requestPartialTurn();
+          if (mark != null && needsDurableMark(dirtyGroups)) {
+            stateFilePosition = mark.position();
+            runOnWriter(context.environment.stateFile()::sync, () -> completeBatch(completions));
+          } else {
+            completeBatch(completions);
+          }
         });
   }
 
+  private void completeBatch(List<Runnable> completions) {
+    syncCount++;
+    syncTimer.stop();
+    completions.forEach(Runnable::run);
+    context.requestPartialTurn();
+  }
+
+  /**
+   * A state file on the data disk is restored with it, and a witness directory is synced anyway.
+   */
+  private boolean needsDurableMark(Collection<Group> writtenGroups) {
+    return context.environment.stateFile().isOnOtherDevice()
+        && !context.environment.directory().hasWitness()
+        && writtenGroups.stream().anyMatch(this::hasVoterWithoutMarks);
+  }
+
+  private boolean hasVoterWithoutMarks(Group group) {
+    RaftNode raft = group.getRaft();
+    return raft != null
+        && raft.getMembership().voters().stream()
+            .anyMatch(id -> id != context.nodeId && !context.peers.isReceivingMarks(id));
+  }
+
   /** Returns the node's mark once {@code batch} is durable, or null if that does not change. */
-  private StateFile.@Nullable Mark addGroupRecords(RecordBatch batch, List<Runnable> completions) {
+  private StateFile.@Nullable Mark addGroupRecords(
+      RecordBatch batch, List<Runnable> completions, List<Group> dirtyGroups) {
     for (Group group : groups.values()) {
       if (group.durable.isDirty()) {
+        dirtyGroups.add(group);
         completions.add(group.writeTo(batch));
       }
     }

@@ -37,6 +37,12 @@ public final class PeerLinks {
   /** A longer interval between two ticks is a pause, in which a peer could have run unnoticed. */
   private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * While a group has writes, its voters send each other their marks in every tick. This allows for
+   * the phases of two nodes' ticks, and for one late batch.
+   */
+  private static final int MAX_ECHO_INTERVAL_TICKS = 3;
+
   private static final class Link {
     final List<GroupMessage> messages = new ArrayList<>();
     @Nullable SyncMark verifiedMark;
@@ -46,6 +52,8 @@ public final class PeerLinks {
     boolean diskNearlyFull;
     long admittedTick = Long.MIN_VALUE;
     long sentPosition = -1;
+    long echoedPosition = -1;
+    long echoTick = Long.MIN_VALUE;
   }
 
   public final IncarnationLedger ledger;
@@ -198,6 +206,7 @@ public final class PeerLinks {
     link.heardFrom = true;
     if (admitted) {
       link.admittedTick = tickCount;
+      recordEcho(link, ownMark.getPosition());
     }
     if (batch.getRollbackSuspected()) {
       suspicionTicksByNodeId.put(nodeId, tickCount);
@@ -219,6 +228,20 @@ public final class PeerLinks {
       markDue(nodeId);
     }
     return admitted && !isAwaitingWitness();
+  }
+
+  /** A peer that sends but does not receive repeats an outdated {@code position}. */
+  private void recordEcho(Link link, long position) {
+    if (position > link.echoedPosition || position == ledger.getOwnMark().getPosition()) {
+      link.echoedPosition = position;
+      link.echoTick = tickCount;
+    }
+  }
+
+  /** Returns whether a peer has recently echoed a new or the current mark of this node. */
+  public boolean isReceivingMarks(int nodeId) {
+    Link link = links.get(nodeId);
+    return link != null && link.echoTick >= tickCount - MAX_ECHO_INTERVAL_TICKS;
   }
 
   /** Without the wait, the first peer to answer could complete an election with a stale disk. */

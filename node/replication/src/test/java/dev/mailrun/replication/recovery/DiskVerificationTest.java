@@ -16,9 +16,11 @@ import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What confirms and what contradicts a remounted disk. No node has a witness directory. */
@@ -27,6 +29,9 @@ class DiskVerificationTest {
 
   /** The timeout and an election. */
   private static final int SERVICE_MILLIS = 3_000;
+
+  /** The time in which a node notices that a voter receives no marks. */
+  private static final int DETECTION_MILLIS = 500;
 
   private static final int WAIT_MILLIS = 10_000;
 
@@ -148,6 +153,112 @@ class DiskVerificationTest {
     second.start();
 
     assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_LOST);
+  }
+
+  /** The third node either is silent, or sends but receives nothing. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void stateFileRevealsASnapshotOfAnyAgeWhileAVoterReceivesNoMarks(int nodeId, boolean sends) {
+    restartNodes();
+    if (sends) {
+      cluster.block(first.id, third.id);
+      cluster.block(second.id, third.id);
+    } else {
+      cluster.isolate(third.id);
+    }
+    cluster.write(1);
+    cluster.runFor(DETECTION_MILLIS);
+    TestNode restoredNode = cluster.getNode(nodeId);
+    restoreInPlaceAfterOneWrite(restoredNode, restoredNode.copyBlocks());
+
+    assertThat(cluster.tryWrite(WAIT_MILLIS)).isFalse();
+    assertThat(restoredNode.host.getDiskState()).isEqualTo(DISK_STATE_LOST);
+    cluster.getNode(3 - nodeId).start();
+    cluster.waitForConvergence();
+  }
+
+  /** The entry was synced before the silence was noticed, and is committed after that. */
+  @Test
+  void stateFileIsSyncedWhenAVoterStopsReceivingMarks() {
+    restartNodes();
+    writeForHalfASecond();
+    cluster.isolate(third.id);
+    TestNode.Backup image = second.copyBlocks();
+    cluster.write(1);
+    cluster.runFor(DETECTION_MILLIS);
+    restoreInPlace(second, image);
+
+    assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_LOST);
+  }
+
+  /**
+   * This history equals a power loss of two nodes, of which one returns. It is the assumption in
+   * docs/guarantees.md, and shows that no commit syncs the state file while all voters are up.
+   */
+  @Test
+  void rollbackInPlaceIsUndetectedBeforeTheSilenceOfAVoterIsNoticed() {
+    restartNodes();
+    writeForHalfASecond();
+    cluster.isolate(third.id);
+    int survivingCount = cluster.acknowledged.size();
+    restoreInPlaceAfterOneWrite(second, second.copyBlocks());
+    cluster.acknowledged.subList(survivingCount, cluster.acknowledged.size()).clear();
+    cluster.forgetDigests();
+
+    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void volumeIdRevealsASnapshotOfAnyAge() {
+    cluster.isolate(third.id);
+    restoreInPlaceAfterOneWrite(second, copyToNewVolume(second));
+
+    assertThat(cluster.tryWrite(WAIT_MILLIS)).isFalse();
+    assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_COPIED);
+    first.start();
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void volumeIdsRevealTwoMachinesThatAreRestoredWithTheirStateFiles(boolean thirdReturns) {
+    third.kill();
+    restoreTwoMachines(DiskVerificationTest::copyToNewVolume);
+    if (thirdReturns) {
+      third.start();
+    }
+
+    assertThat(cluster.tryWrite(WAIT_MILLIS)).isFalse();
+    assertThat(List.of(first, second)).allMatch(n -> n.host.getDiskState() == DISK_STATE_COPIED);
+  }
+
+  /** This history equals a power loss of all nodes. It is the assumption in docs/guarantees.md. */
+  @Test
+  void twoMachinesThatAreRestoredInPlaceWithTheirStateFilesServe() {
+    int survivingCount = cluster.acknowledged.size();
+    restoreTwoMachines(TestNode::copyBlocks);
+    cluster.acknowledged.subList(survivingCount, cluster.acknowledged.size()).clear();
+    cluster.forgetDigests();
+
+    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void operatorConfirmsVolumesThatWereCopiedWhileTheirNodesWereStopped() {
+    cluster.write(5);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(node -> node.replaceVolume(copyToNewVolume(node)));
+    cluster.nodes.forEach(node -> node.editDirectory(DataDirectory::confirmIntact));
+    cluster.nodes.forEach(TestNode::start);
+    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
+
+    first.kill();
+    second.losePower();
+    second.start();
+    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
+    cluster.waitForConvergence();
   }
 
   @Test
@@ -410,6 +521,57 @@ class DiskVerificationTest {
 
   private static SyncMark getMark(TestNode node) {
     return node.host.getDiskVerifier().listCurrentMarks().get(node.id);
+  }
+
+  /** The first processes have opened their witness directories. */
+  private void restartNodes() {
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.write(1);
+    cluster.waitForConvergence();
+  }
+
+  /** Starts after an idle second, so the next periodic sync of a state file is 0.6 s away. */
+  private void writeForHalfASecond() {
+    cluster.runFor(2_000);
+    for (int count = 0; count < 10; count++) {
+      cluster.write(1);
+      cluster.runFor(40);
+    }
+  }
+
+  private static TestNode.Backup copyToNewVolume(TestNode node) {
+    return new TestNode.Backup(node.disk.copyToNewVolume(), node.store.copyFlushed());
+  }
+
+  private void restoreInPlaceAfterOneWrite(TestNode node, TestNode.Backup image) {
+    cluster.write(1);
+    restoreInPlace(node, image);
+  }
+
+  /** Leaves {@code node} beside the third one. Its state file loses every unsynced sector. */
+  private void restoreInPlace(TestNode node, TestNode.Backup image) {
+    first.kill();
+    second.kill();
+    node.stateDisk.losePower(() -> 0);
+    node.replaceVolume(image);
+    node.start();
+    cluster.heal();
+  }
+
+  /** Restores the first two nodes with their state files, and leaves the third one down. */
+  private void restoreTwoMachines(Function<TestNode, TestNode.Backup> takeSnapshot) {
+    List<TestNode> restoredNodes = List.of(first, second);
+    List<TestNode.Backup> images = restoredNodes.stream().map(takeSnapshot).toList();
+    List<MemoryDisk> stateDisks =
+        restoredNodes.stream().map(n -> n.stateDisk.copyBlocks()).toList();
+    cluster.write(5);
+    cluster.nodes.forEach(TestNode::kill);
+    for (TestNode node : restoredNodes) {
+      node.replaceVolume(images.get(node.id - 1));
+      node.stateDisk = stateDisks.get(node.id - 1);
+      node.start();
+    }
   }
 
   private static void moveVolume(TestNode node) {

@@ -7,7 +7,11 @@ import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.LockFile;
 import dev.mailrun.storage.wal.WalSegment;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's directory, locked for one process. It holds small named files, which are checksummed and
@@ -24,16 +28,19 @@ import org.jspecify.annotations.Nullable;
  *   <li>It overwrites {@code format}, whose ctime is recorded in {@code lock}.
  * </ul>
  *
- * <p>A restored volume has none of them. It needs a new mount, but so does a reboot. On a file
- * system that needs none, every start counts as a new mount.
+ * <p>A restored volume has none of them. If it has another volume ID, it counts as a copy too.
+ * Otherwise it needs a new mount, but so does a reboot. On a file system that needs none, every
+ * start counts as a new mount.
  *
  * <p>Methods block. Calls for different names may run concurrently.
  */
 public final class DataDirectory implements AutoCloseable {
   static final int FORMAT_VERSION = 3;
 
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String METADATA_DIRECTORY = "metadata";
   private static final String FORMAT_NAME = "format";
+  private static final String VOLUME_IDS_NAME = "volume-ids";
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int MAX_FILE_BYTES = 64 << 20;
 
@@ -50,7 +57,7 @@ public final class DataDirectory implements AutoCloseable {
     ORIGINAL,
     /** The files look original, but are on a new mount, which may be of an older volume. */
     REMOUNTED,
-    /** The files were copied, or the record of their identity is damaged. They may be stale. */
+    /** The files or their volume were copied, or their identity is damaged. They may be stale. */
     COPY,
     /** The files may be stale, and the operator has accepted that. */
     FORK;
@@ -63,6 +70,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Disk disk;
   private final LockFile lockFile;
   private final long mountId;
+  private final Set<String> volumeIds;
   private final Origin origin;
   private final boolean confirmedIntact;
   private @Nullable WitnessFile witnessFile;
@@ -75,6 +83,7 @@ public final class DataDirectory implements AutoCloseable {
     this.disk = disk;
     this.lockFile = lockFile;
     this.mountId = disk.getMountId();
+    this.volumeIds = disk.listVolumeIds();
     new ConfirmationRequest(disk).delete();
     disk.createDirectory(METADATA_DIRECTORY);
     // A killed process may have left a rename that is visible but not durable.
@@ -126,6 +135,9 @@ public final class DataDirectory implements AutoCloseable {
     if (disk.exists(getPath(CONFIRMATION_NAME))) {
       delete(CONFIRMATION_NAME);
     }
+    if (!volumeIds.isEmpty() && !volumeIds.equals(readVolumeIds())) {
+      write(VOLUME_IDS_NAME, ByteString.copyFromUtf8(String.join("\n", volumeIds)));
+    }
     if (origin.isCopy()) {
       recordIdentity();
     } else {
@@ -166,6 +178,10 @@ public final class DataDirectory implements AutoCloseable {
   /** Returns a position up to which the log has been synced. A power loss can lower it. */
   public synchronized long getLogEndPosition() {
     return logEndPosition;
+  }
+
+  public boolean hasWitness() {
+    return witnessFile != null;
   }
 
   /** Returns the last argument of {@link #recordLogEnd}, or null if no witness disk has one. */
@@ -260,7 +276,31 @@ public final class DataDirectory implements AutoCloseable {
           "data directory %s has format version %d; this release supports version %d"
               .formatted(disk, version, FORMAT_VERSION));
     }
-    return format.equals(FORK_FORMAT) ? Origin.FORK : inspectLockFile(format);
+    if (format.equals(FORK_FORMAT)) {
+      return Origin.FORK;
+    }
+    Origin inspected = inspectLockFile(format);
+    return inspected == Origin.REMOUNTED && isOnAnotherVolume() ? Origin.COPY : inspected;
+  }
+
+  /** An array that has replaced only some of its members is still the same volume. */
+  private boolean isOnAnotherVolume() {
+    Set<String> storedIds = readVolumeIds();
+    if (storedIds.isEmpty() || volumeIds.isEmpty() || !Collections.disjoint(storedIds, volumeIds)) {
+      return false;
+    }
+    LOG.warn("{} was written on volume {}, but is on volume {}", disk, storedIds, volumeIds);
+    return true;
+  }
+
+  /** A missing or damaged record is no evidence, as on a device without a volume ID. */
+  private Set<String> readVolumeIds() {
+    try {
+      ByteString stored = read(VOLUME_IDS_NAME);
+      return stored == null ? Set.of() : Set.copyOf(stored.toStringUtf8().lines().toList());
+    } catch (CorruptionException e) {
+      return Set.of();
+    }
   }
 
   private Origin inspectLockFile(ByteString format) {

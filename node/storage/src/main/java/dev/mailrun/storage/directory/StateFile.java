@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How far a node has synced its write-ahead log, outside its data directory. The first sector holds
- * the mark, which is overwritten before each acknowledgement and synced in the background. It can
- * lag behind the log after a power loss, but is never ahead of it. The lineage follows, which a
- * process writes once.
+ * the mark, which is overwritten before each acknowledgement, but not always synced. It can lag
+ * behind the log after a power loss, but is never ahead of it. The lineage follows, which a process
+ * writes once.
  *
  * <p>No method fails. After an I/O error the file is deleted if possible, so that its last value
  * does not confirm a snapshot of that moment. Methods block, and a sync may overlap a write.
@@ -43,7 +43,7 @@ public final class StateFile {
       boolean isOfSameDirectory,
       boolean isOnOtherDevice) {}
 
-  private record Location(Disk disk, String name, Disk.OpenFile file) {}
+  private record Location(Disk disk, String name, Disk.OpenFile file, boolean isOnOtherDevice) {}
 
   private final List<Contents> contents = new ArrayList<>();
   private volatile @Nullable Location location;
@@ -66,7 +66,7 @@ public final class StateFile {
         return createAbsent();
       }
       disk.syncDirectory("");
-      var stateFile = new StateFile(new Location(disk, name, file));
+      var stateFile = new StateFile(new Location(disk, name, file, isOnOtherDevice));
       stateFile.readContents(file, disk + "/" + name, true, isOnOtherDevice);
       for (String otherName : disk.list("")) {
         if (otherName.startsWith(nodePrefix) && !otherName.equals(name)) {
@@ -108,6 +108,12 @@ public final class StateFile {
   /** Returns what the node's files held when this one was opened, without the damaged ones. */
   public List<Contents> listInitialContents() {
     return List.copyOf(contents);
+  }
+
+  /** Returns whether the file is usable, and a restore of the node's volume leaves it unchanged. */
+  public boolean isOnOtherDevice() {
+    Location target = location;
+    return target != null && target.isOnOtherDevice();
   }
 
   public void writeLineage(ByteString lineage) {

@@ -1,5 +1,7 @@
 package dev.mailrun.storage.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
@@ -9,11 +11,20 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Asks Linux which whole disks hold a path. A snapshot usually covers a whole disk. */
 public final class BlockDevices {
   private static final Path SYSFS = Path.of("/sys");
+
+  /**
+   * The serial numbers that are a provider's volume ID: that of Amazon EBS, and the UUID of
+   * OpenStack Cinder, of which virtio keeps 20 characters. Others can change when a volume is
+   * attached again.
+   */
+  private static final Pattern VOLUME_ID =
+      Pattern.compile("vol\\p{XDigit}{8,17}|\\p{XDigit}{8}(-\\p{XDigit}{4}){2}-\\p{XDigit}");
 
   private BlockDevices() {}
 
@@ -32,6 +43,34 @@ public final class BlockDevices {
               listDisks(SYSFS, readDeviceNumber(second), secondStore.name()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot find the disk of " + first + ": " + e, e);
+    }
+  }
+
+  /** Returns the volume IDs of the disks that hold {@code path}, for those that have one. */
+  static Set<String> listVolumeIds(Path path) throws IOException {
+    return listVolumeIds(SYSFS, readDeviceNumber(path), Files.getFileStore(path).name());
+  }
+
+  static Set<String> listVolumeIds(Path sysfs, String deviceNumber, String source)
+      throws IOException {
+    Set<String> volumeIds = new TreeSet<>();
+    for (String name : listDisks(sysfs, deviceNumber, source)) {
+      // A virtio disk has the serial number itself, and an NVMe namespace at its controller.
+      for (Path file : List.of(Path.of(name, "serial"), Path.of(name, "device", "serial"))) {
+        if (file.startsWith(sysfs) && Files.isReadable(file)) {
+          volumeIds.add(readSerialNumber(file));
+        }
+      }
+    }
+    volumeIds.removeIf(VOLUME_ID.asMatchPredicate().negate());
+    return volumeIds;
+  }
+
+  private static String readSerialNumber(Path file) {
+    try {
+      return Files.readString(file, ISO_8859_1).strip();
+    } catch (IOException e) {
+      return ""; // virtio asks the hypervisor at each read, which need not support the request.
     }
   }
 

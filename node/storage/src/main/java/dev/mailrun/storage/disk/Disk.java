@@ -2,6 +2,7 @@ package dev.mailrun.storage.disk;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The files of one node, except RocksDB's. Paths are relative and separated by {@code /}; the root
@@ -39,6 +40,9 @@ public interface Disk {
 
   /** Returns whether the file system can return to a snapshot under an unchanged mount ID. */
   boolean canRollBackWhileMounted();
+
+  /** Returns the IDs of the volumes that hold the files, or none if their provider is unknown. */
+  Set<String> listVolumeIds();
 
   FileIdentity getIdentity(String path);
 

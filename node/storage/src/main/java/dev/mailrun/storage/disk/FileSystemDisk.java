@@ -16,6 +16,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,11 @@ public final class FileSystemDisk implements Disk {
   @Override
   public boolean canRollBackWhileMounted() {
     return call("stat", root, () -> MountIds.canRollBackWhileMounted(root));
+  }
+
+  @Override
+  public Set<String> listVolumeIds() {
+    return call("stat", root, () -> BlockDevices.listVolumeIds(root));
   }
 
   @Override

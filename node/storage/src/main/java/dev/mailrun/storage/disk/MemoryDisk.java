@@ -41,6 +41,7 @@ public final class MemoryDisk implements Disk {
   private long nextInode = 1;
   private boolean rollsBackWhileMounted;
   private long mountId;
+  private long volumeId;
   private int copyCount;
   private long lastTimestamp;
   private long operationsUntilFailure = NEVER;
@@ -107,6 +108,13 @@ public final class MemoryDisk implements Disk {
   /** Returns a block-level copy, as a volume snapshot is: every file keeps its identity. */
   public synchronized MemoryDisk copyBlocks() {
     return copy(file -> file.copy(file.getIdentity()));
+  }
+
+  /** Returns a block-level copy with another volume ID, as a cloud creates from a snapshot. */
+  public synchronized MemoryDisk copyToNewVolume() {
+    MemoryDisk copy = copyBlocks();
+    copy.volumeId = copy.mountId;
+    return copy;
   }
 
   /** Returns this disk after a rollback to {@code snapshot} that keeps the mount, as in ZFS. */
@@ -233,6 +241,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public synchronized Set<String> listVolumeIds() {
+    return Set.of(Long.toHexString(volumeId));
+  }
+
+  @Override
   public synchronized FileIdentity getIdentity(String path) {
     return getFile(path).getIdentity();
   }
@@ -257,6 +270,7 @@ public final class MemoryDisk implements Disk {
           copy.directories.put(name, directoryCopy);
         });
     copy.mountId = new SplittableRandom(mountId + ++copyCount).nextLong();
+    copy.volumeId = volumeId;
     copy.capacityBytes = capacityBytes;
     copy.nextInode = nextInode;
     copy.lastTimestamp = lastTimestamp;

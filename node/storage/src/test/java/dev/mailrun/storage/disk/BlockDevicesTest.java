@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,28 @@ class BlockDevicesTest {
                 BlockDevices.listDisks(sysfs, firstNumber, firstSource),
                 BlockDevices.listDisks(sysfs, secondNumber, secondSource)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "device/serial, 'vol0123456789abcdef0 ', vol0123456789abcdef0",
+    "serial, 3f2a9c1e-77b0-4d5e-a, 3f2a9c1e-77b0-4d5e-a",
+    "device/serial, nvme_card-pd,",
+    "serial, disk-1,",
+    "serial, '',"
+  })
+  void onlySerialNumbersOfKnownProvidersAreVolumeIds(
+      String fileName, String serialNumber, String expectedId) throws IOException {
+    Path file = sysfs.resolve("devices/diska").resolve(fileName);
+    Files.createDirectories(sysfs.resolve("devices/diska/device"));
+    Files.writeString(file, serialNumber + "\n");
+
+    for (String deviceNumber : List.of("8:0", "8:1", "253:0")) {
+      assertThat(BlockDevices.listVolumeIds(sysfs, deviceNumber, "/dev/data"))
+          .isEqualTo(expectedId == null ? Set.of() : Set.of(expectedId));
+    }
+    assertThat(BlockDevices.listVolumeIds(sysfs, "8:16", "/dev/diskb")).isEmpty();
+    assertThat(BlockDevices.listVolumeIds(sysfs, "0:40", "tank/data")).isEmpty();
   }
 
   @Test

@@ -30,6 +30,11 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
     return new NodeStorage(disk.copyBlocks(), store.copyFlushed());
   }
 
+  /** Returns a volume snapshot that is restored to a volume with another ID. */
+  public NodeStorage copyToNewVolume() {
+    return new NodeStorage(disk.copyToNewVolume(), store.copyFlushed());
+  }
+
   /** Returns this directory after {@code tool} has copied {@code backup} over it. */
   public NodeStorage restoreFiles(NodeStorage backup, MemoryDisk.RestoreTool tool) {
     return new NodeStorage(disk.restoreFiles(backup.disk, tool), backup.store);

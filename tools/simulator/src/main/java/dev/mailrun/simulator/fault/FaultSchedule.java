@@ -39,6 +39,9 @@ public final class FaultSchedule {
   /** Wall clocks with this error in opposite directions still agree at a start of all nodes. */
   private static final Duration MAX_TOLERATED_WALL_ERROR = Duration.ofMillis(450);
 
+  /** The bound in docs/replication.md, "Undetectable faults". */
+  private static final Duration SILENCE_DETECTION_TIME = Duration.ofMillis(500);
+
   private static final Duration STAGE_POLL_INTERVAL = Duration.ofMillis(1);
   private static final List<Latency> DURATIONS =
       List.of(
@@ -160,7 +163,12 @@ public final class FaultSchedule {
       return;
     }
     SimulatedNode sharedNode = nodes.removeLast();
-    faults.takeBackup(FaultKind.RESTORED_VOLUME, sharedNode);
+    boolean changesVolumeId = random.nextInt(3) == 0;
+    if (changesVolumeId) {
+      faults.takeBackupForNewVolume(sharedNode);
+    } else {
+      faults.takeBackup(FaultKind.RESTORED_VOLUME, sharedNode);
+    }
     List<Runnable> reconnectActions = new ArrayList<>();
     for (SimulatedNode laggingNode : nodes.subList(0, minorityCount)) {
       reconnectActions.add(inject(FaultKind.ISOLATE_NODE, laggingNode, Duration.ofSeconds(4)));
@@ -178,11 +186,17 @@ public final class FaultSchedule {
           inject(kind, sharedNode, Duration.ofMillis(10));
           reconnectActions.forEach(Runnable::run);
         };
-    // A rollback is detectable only if a holder of a later mark survives. The state file may lose
-    // its last marks with the power, and an HTTP sender holds none.
+    // Until the node has noticed that the lagging voters are silent, a power loss can erase the
+    // last
+    // marks of its state file. A rollback that keeps the volume ID then equals a power loss of two
+    // nodes, unless the sender holds a mark, which an HTTP sender does not.
+    Duration delay = DURATIONS.get(1).draw(random);
     scheduler.schedule(
-        DURATIONS.get(1).draw(random),
-        kind == FaultKind.RESTORED_VOLUME && !sharedNode.hasWitnessDirectory()
+        delay,
+        kind == FaultKind.RESTORED_VOLUME
+                && delay.compareTo(SILENCE_DETECTION_TIME) < 0
+                && !changesVolumeId
+                && !sharedNode.hasWitnessDirectory()
             ? () -> clients.onNextSdkAcceptance(switchOver)
             : () -> clients.onNextAcceptance(_ -> switchOver.run()));
   }

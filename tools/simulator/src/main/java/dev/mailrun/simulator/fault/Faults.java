@@ -85,6 +85,11 @@ final class Faults {
         .put(node, kind == FaultKind.RESTORED_FILES ? storage.copyFiles() : storage.copyBlocks());
   }
 
+  /** Takes the snapshot of a {@link FaultKind#RESTORED_VOLUME} that gets another volume ID. */
+  void takeBackupForNewVolume(SimulatedNode node) {
+    getBackups(FaultKind.RESTORED_VOLUME).put(node, node.getStorage().copyToNewVolume());
+  }
+
   private Map<SimulatedNode, NodeStorage> getBackups(FaultKind kind) {
     return backups.computeIfAbsent(kind, _ -> new HashMap<>());
   }
