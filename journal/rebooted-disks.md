@@ -24,7 +24,7 @@ They differ in the faults that they miss, not in speed.
 | A peer that kept running confirms | Needs a survivor, and is wrong if it was cut off at the snapshot | Yes |
 | Workers and clients hold signed marks | They must reconnect in time, and may have visited a clone | Yes |
 | The controller holds marks | Its nodes are peers already, and it has no leader when it is needed | No |
-| The volume's serial number | No machine at hand had a volume whose serial number changes with a restore, so it could not be tested | No |
+| The volume's serial number | Misses a rollback in place, and is known to be stable only for some providers | [Later](#a-snapshot-newer-than-the-last-synced-mark) |
 
 Each source can contradict a disk or confirm it. A contradiction is always sound, except from a clone. A confirmation never is,
 so it counts only after 2 s without a contradiction, and silence counts for nothing.
@@ -174,6 +174,7 @@ A handler saw an event and then a timeout for the same wait.
 `storm` seed 5556 then lost a send in the same way, but its answer had gone to the restored node's own HTTP server. No reachable holder had a later mark,
 which is the documented assumption, and only a second fsync in each commit (`witness-dir`) closes it. The fault now waits for an answer to an SDK client
 when it restores the volume of a node without a witness directory. The state file still loses its last writes, and the other faults still follow any answer.
+That narrowed the fault instead of fixing the system, and was [undone later](#a-snapshot-newer-than-the-last-synced-mark).
 
 ### State files from another branch
 
@@ -217,6 +218,49 @@ failed before the change. With only this change applied to ccf4b130, the seed ha
 
 Two machines that are restored with their state directories confirm themselves, and serve while the third is down. That equals a power loss from which two
 return. The docs had named only one restored volume beside a lagging replica.
+
+## A snapshot newer than the last synced mark
+
+The history of seed 5556: Q is cut off, N's volume is snapshotted, N and P commit a send from an HTTP sender, N loses power with the state file's
+unsynced marks, and returns on the snapshot beside Q. Compare it with N and P losing power at the snapshot, and N returning, which must be served.
+Everything on N's volume and on Q is the same. So something else must differ: the volume's identity, or a durable write outside the volume that
+lies between the WAL's sync and the acknowledgement.
+
+| Option | Why not, or what it misses | Used |
+|---|---|---|
+| An open or closed record in the state file | It is open in both histories | No |
+| A durable intent: a position that the log may reach, synced ahead or in parallel | The log ends before it in both. An intent for each batch still cannot tell a torn last batch from a lost one, and seed 900 lost exactly that | No |
+| N votes only for a candidate that cannot lack the tail | Only P is such a candidate, so this is the wait of 0.3.0 | No |
+| Sync the state file in every commit | A second fsync in series, in every send. It exists as `witness-dir` | No |
+| Acknowledge once all voters have the entry, or else after that sync | Exact, but each send waits for the slowest voter or the second fsync. Not built | No |
+| **Sync it in each commit of a group with a silent voter** | Silence takes up to 0.5 s to notice | Yes |
+| **A changed volume ID counts as a copy** | A rollback in place, and other providers | Yes |
+
+I had rejected the sync because silence takes time to notice. But the exposure was the whole outage of Q, which can last days, and is now its first 0.5 s.
+A loss needs Q cut off, the snapshot, N's power loss and a rollback in place, with P unreachable afterwards, and the cut and the power loss within those 0.5 s.
+
+- Silence is measured by Q's echo of N's mark, not by its messages. A voter that sends but does not receive holds no later mark.
+- The check follows the WAL's sync, since a batch can be in flight on a slow disk for longer than the detection takes.
+- A batch that was complete before the detection can be committed after it, so the detection also starts a background sync.
+- Two followers of an idle group exchange marks only once a second, and count as silent unless another group connects them. The first writes after
+  such a pause pay the second fsync on the followers.
+- The volume ID only contradicts. Cinder can revert a volume in place, so an equal ID proves nothing. Only serial numbers that are a provider's ID of
+  the volume count: a false change on all nodes would stop the cluster until `confirm-disk`. I had neither provider, and tested against a mock of sysfs.
+
+The simulator's fault follows any answer again. A third of its snapshots get a new volume ID. It still waits for an SDK's answer in one case, a rollback
+in place less than 0.5 s after the cut, which is a fifth of these restores. Workers' and clients' marks hide the bug in nearly every seed: 500 seeds of a `storm`
+with five times as many of these faults passed without either change. So a second build also ignored clients' contradictions, and drew only restores outside that case:
+
+| Build | Failed seeds of 500 |
+|---|---|
+| Without the two changes | 2, with a lost event and a changed outcome |
+| With them | 0 |
+
+The budget of 500 marks a second stays. It is what covers an SDK's answer in that last case, and on a node that has lost its state file.
+The cost of the second fsync while a node is down is that of `witness-dir`, and was not measured, as the machine had one disk.
+
+Two machines that are restored with their state files are now detected if their volumes have new IDs. In place, with no surviving worker or client, they
+equal a power loss of all nodes, and `twoMachinesThatAreRestoredInPlaceWithTheirStateFilesServe` shows the outcome.
 
 ## What it gives up
 
