@@ -35,6 +35,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Values across the switch to version 4](values-across-the-switch.md)
 - [Kotlin, Jackson 3 and generated models](kotlin-and-jackson-3.md)
 - [Values from an unknown sender](unknown-senders.md)
+- [Values for earlier readers](values-for-earlier-readers.md)
 
 ## Storage
 

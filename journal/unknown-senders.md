@@ -37,9 +37,4 @@ and its JSON comes from an HTTP caller. One mark remains, and it means "unknown"
   that has been added with a Kotlin default, so the present rules count only if the value would survive a transfer from 0.3.0.
 - A step that decodes the event cannot park the run, so a marked event is checked with its key's type when it is received.
 
-## Not fixed
-
-| Symptom | Why it remains |
-|---|---|
-| A client of 0.4.0 writes 12 euros, and a worker with the rules of 0.3.0 reads 12 cents | A worker of 0.3.0 cannot be changed, and a client encodes before it knows the cluster's version or the run's worker. Such clients are upgraded last |
-| A client decodes a step result or loop state of 0.3.0, from the history, by the present rules | An entry does not name its rules. Results, status values, inputs and events do: `EncodedValue` uses the earlier rules or refuses |
+The opposite direction, and what a client reads from a history, are in [Values for earlier readers](values-for-earlier-readers.md).

@@ -62,7 +62,4 @@ One decoding of a record with a list of two records took these times. Each is th
 | By a handler itself, which inspects the stack for a class initializer | 1.3, 0.6, 0.6 | 8.1, 8.0, 8.1 |
 | Outside of runs | 1.1, 0.6, 0.6 | 3.4, 3.4, 3.7 |
 
-## Limits
-
-A cache that handlers or steps fill for other runs is not seen. It makes a handler nondeterministic under any one release too, unless every run computes the same entry.
-A mapper's `readerForUpdating` is not compared, because a second decoding would change its target.
+Caches that handlers or steps fill, and `readerForUpdating`, were added [later](values-for-earlier-readers.md#caches).

@@ -1,5 +1,8 @@
 package dev.mailrun.sdk;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.internal.codec.CodecRules;
 import dev.mailrun.sdk.internal.codec.CodecVersion;
@@ -26,6 +29,8 @@ public final class EncodedValue {
   /** The release whose rules have produced the bytes. */
   private enum Writer {
     CURRENT,
+    /** As {@link #CURRENT}, and the earlier rules would read another value. */
+    CURRENT_ONLY,
     EARLIER,
     UNKNOWN
   }
@@ -39,7 +44,14 @@ public final class EncodedValue {
 
   /** Takes ownership of {@code bytes}. */
   EncodedValue(byte[] bytes, String contentType) {
-    this(bytes, contentType, ThreadRules.isSenderUnknown() ? Writer.UNKNOWN : Writer.CURRENT);
+    this(
+        bytes,
+        contentType,
+        switch (ThreadRules.getPayloadMark()) {
+          case NONE -> Writer.CURRENT;
+          case CODEC_UNKNOWN -> Writer.UNKNOWN;
+          case NEEDS_CURRENT_CODEC -> Writer.CURRENT_ONLY;
+        });
   }
 
   private EncodedValue(byte[] bytes, String contentType, Writer writer) {
@@ -67,6 +79,14 @@ public final class EncodedValue {
 
   static Optional<EncodedValue> fromProto(boolean present, Payload payload) {
     return fromProto(present, payload, CodecVersion.CURRENT);
+  }
+
+  /** For a step result or scope value, whose entry has the {@code codec_version} {@code mark}. */
+  static Optional<EncodedValue> fromProto(
+      boolean present, Payload payload, CodecRecord codec, int mark) {
+    int unmarkedVersion =
+        codec.getEarlierVersion() == 0 ? codec.getVersion() : codec.getEarlierVersion();
+    return fromProto(present, payload, mark != 0 ? mark : unmarkedVersion);
   }
 
   /** {@code codecVersion} is that of the handler that has written the payload. */
@@ -99,6 +119,11 @@ public final class EncodedValue {
    */
   public <T> @Nullable T decode(TypeToken<T> type, PayloadCodec codec) {
     Payload payload = Payloads.toPayload(this);
+    if (writer == Writer.CURRENT_ONLY) {
+      return ThreadRules.callWithRules(
+          requireNonNullElse(rules, CodecRules.CURRENT),
+          () -> Payloads.decode(codec, payload, type));
+    }
     if (writer != Writer.CURRENT) {
       ReleaseComparison<T> comparison = ReleaseComparison.create(codec, type);
       return comparison.decode(
@@ -110,10 +135,14 @@ public final class EncodedValue {
             return comparison.decodeAsEarlier(ambiguous);
           });
     }
-    // A handler of 0.2.0 got this value, so that a replay needs its rules.
-    return rules != null && rules.version() == CodecVersion.FIRST_STRICT
-        ? ThreadRules.callWithRules(rules, () -> Payloads.decode(codec, payload, type))
-        : Payloads.decode(codec, payload, type);
+    if (rules == null) {
+      return Payloads.decode(codec, payload, type);
+    }
+    // A handler of 0.2.0 got this value, so that a replay needs its rules. Fixed rules also exempt
+    // the value, which belongs to one run, from the search for shared values.
+    return ThreadRules.callWithRules(
+        rules.version() == CodecVersion.FIRST_STRICT ? rules : ThreadRules.selectRules(),
+        () -> Payloads.decode(codec, payload, type));
   }
 
   /** Returns a copy of the bytes. */

@@ -1,8 +1,10 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.WaitEntry;
@@ -64,10 +66,10 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
   public record StepAttempt(
       String name, Optional<EncodedValue> result, Optional<FailureInfo> failure)
       implements Operation {
-    static StepAttempt fromProto(StepEntry step) {
+    static StepAttempt fromProto(StepEntry step, CodecRecord codec) {
       return new StepAttempt(
           step.getName(),
-          EncodedValue.fromProto(step.hasResult(), step.getResult()),
+          EncodedValue.fromProto(step.hasResult(), step.getResult(), codec, step.getCodecVersion()),
           FailureInfo.fromProto(step.hasFailure(), step.getFailure()));
     }
   }
@@ -112,7 +114,7 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
   /** The handler used a key. {@code operation} is "claim", "subscribe" or "release". */
   public record KeyChange(String operation, String key) implements Operation {}
 
-  private static Operation convertMarker(MarkerEntry marker) {
+  private static Operation convertMarker(MarkerEntry marker, CodecRecord codec) {
     String kind = marker.getKind().name().replace("MARKER_KIND_", "").toLowerCase(Locale.ROOT);
     if (!marker.hasScope()) {
       return new Marker(kind, marker.getName(), marker.getValue());
@@ -123,17 +125,23 @@ public record HistoryItem(Optional<Instant> recordedAt, Operation operation) {
         marker.getName(),
         scope.getStartPosition(),
         marker.getValue(),
-        EncodedValue.fromProto(scope.hasValue(), scope.getValue()),
+        EncodedValue.fromProto(scope.hasValue(), scope.getValue(), codec, scope.getCodecVersion()),
         FailureInfo.fromProto(marker.hasFailure(), marker.getFailure()),
         scope.getEnded());
   }
 
-  static HistoryItem fromProto(HistoryEntry entry) {
+  static List<HistoryItem> fromPage(QueryResult page) {
+    return page.getHistoryList().stream()
+        .map(entry -> fromProto(entry, page.getRun().getCodec()))
+        .toList();
+  }
+
+  private static HistoryItem fromProto(HistoryEntry entry, CodecRecord codec) {
     Operation operation =
         switch (entry.getKindCase()) {
           case WAIT -> Wait.fromProto(entry.getWait());
-          case STEP -> StepAttempt.fromProto(entry.getStep());
-          case MARKER -> convertMarker(entry.getMarker());
+          case STEP -> StepAttempt.fromProto(entry.getStep(), codec);
+          case MARKER -> convertMarker(entry.getMarker(), codec);
           case CLOSE_MAILBOX ->
               new MailboxClose(EventInfo.fromProtos(entry.getCloseMailbox().getEventsList()));
           case START_CHILD ->

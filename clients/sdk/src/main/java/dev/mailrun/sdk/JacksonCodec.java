@@ -73,13 +73,13 @@ public final class JacksonCodec extends VersionedCodec {
 
   @Override
   public @Nullable Object decode(EncodedValue value, Type type) throws IOException {
-    var rules = (JacksonCodec) selectCopy();
+    var rules = (JacksonCodec) selectDecoder();
     return readJson(rules.readers.computeIfAbsent(type, rules::createReader), value);
   }
 
   @Override
   public @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
-    var rules = (JacksonCodec) selectCopy();
+    var rules = (JacksonCodec) selectDecoder();
     return readJson(
         rules.recordedValueReaders.computeIfAbsent(type, rules::createRecordedReader), value);
   }

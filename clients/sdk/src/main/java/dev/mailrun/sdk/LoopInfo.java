@@ -1,5 +1,6 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.LoopState;
 import java.time.Instant;
 
@@ -10,11 +11,11 @@ import java.time.Instant;
  */
 public record LoopInfo(
     String name, long iterationCount, EncodedValue state, boolean ended, Instant recordedAt) {
-  static LoopInfo fromProto(LoopState loop) {
+  static LoopInfo fromProto(LoopState loop, CodecRecord codec) {
     return new LoopInfo(
         loop.getName(),
         loop.getIterationCount(),
-        EncodedValue.fromProto(true, loop.getState()).orElseThrow(),
+        EncodedValue.fromProto(true, loop.getState(), codec, loop.getCodecVersion()).orElseThrow(),
         loop.getEnded(),
         Instant.ofEpochMilli(loop.getRecordedAt()));
   }

@@ -54,7 +54,7 @@ public record RunInfo(
             : Optional.empty(),
         EncodedValue.fromProto(
             run.hasCustomStatus(), run.getCustomStatus(), run.getCodec().getVersion()),
-        run.getLoopsList().stream().map(LoopInfo::fromProto).toList(),
+        run.getLoopsList().stream().map(loop -> LoopInfo.fromProto(loop, run.getCodec())).toList(),
         run.getHistoryLength(),
         run.getEventCount(),
         run.getUnreadCount(),

@@ -145,16 +145,15 @@ final class RunReader {
     var firstPage = ReadHistory.newBuilder().setLimit(PAGE_SIZE).setIncludePayloads(true);
     var firstRun = new AtomicReference<RunDescription>();
     return streamPages(
-            createQuery(runId).setReadHistory(firstPage),
-            QueryResult::getHistoryList,
-            (query, page) -> {
-              firstRun.compareAndSet(null, page.getRun());
-              requireSameHistory(requireNonNull(firstRun.get()), page.getRun());
-              ReadHistory.Builder read = query.getReadHistoryBuilder();
-              read.setFromPosition(read.getFromPosition() + page.getHistoryCount());
-              return page.getHasMore();
-            })
-        .map(HistoryItem::fromProto);
+        createQuery(runId).setReadHistory(firstPage),
+        HistoryItem::fromPage,
+        (query, page) -> {
+          firstRun.compareAndSet(null, page.getRun());
+          requireSameHistory(requireNonNull(firstRun.get()), page.getRun());
+          ReadHistory.Builder read = query.getReadHistoryBuilder();
+          read.setFromPosition(read.getFromPosition() + page.getHistoryCount());
+          return page.getHasMore();
+        });
   }
 
   Stream<RunInfo> listRuns(RunFilter filter) {
@@ -272,6 +271,6 @@ final class RunReader {
 
   private static QueryResult requireOk(QueryResult result) {
     Commands.requireOk(result.getCode(), result.getMessage());
-    return result;
+    return UnmarkedPayloads.markPayloads(result);
   }
 }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.WaitEntry;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +42,64 @@ final class EarlierResultTest {
 
     assertThat(run.result().orElseThrow().decode(Charge.class))
         .isEqualTo(new Charge(expectedAmount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0, 12", "3, 0, 0, 12", "4, 3, 0, 12", "4, 3, 4, 1200", "4, 0, 0, 1200"})
+  void stepResultAndLoopStateAreDecodedByTheRulesThatWroteThem(
+      int version, int earlierVersion, int mark, long expectedAmount) {
+    var run = RunDescription.newBuilder();
+    run.getCodecBuilder().setVersion(version).setEarlierVersion(earlierVersion);
+    run.addLoopsBuilder().setState(AMOUNT).setCodecVersion(mark);
+    var page = QueryResult.newBuilder().setRun(run);
+    page.addHistoryBuilder().getStepBuilder().setResult(AMOUNT).setCodecVersion(mark);
+    page.addHistoryBuilder()
+        .getMarkerBuilder()
+        .getScopeBuilder()
+        .setValue(AMOUNT)
+        .setCodecVersion(mark);
+
+    List<HistoryItem> items = HistoryItem.fromPage(page.build());
+
+    assertThat(
+            List.of(
+                ((HistoryItem.StepAttempt) items.get(0).operation()).result().orElseThrow(),
+                ((HistoryItem.ScopeEnd) items.get(1).operation()).value().orElseThrow(),
+                describeRun(run).loops().getFirst().state()))
+        .extracting(value -> value.decode(Charge.class))
+        .containsOnly(new Charge(expectedAmount));
+  }
+
+  @Test
+  void historyEventWithTwoMeaningsIsRefusedIfItPrecedesVersion4() {
+    var page = QueryResult.newBuilder().setUnmarkedEventCount(1);
+    WaitEntry.Builder wait = page.addHistoryBuilder().getWaitBuilder();
+    wait.addEventsBuilder().setSequence(1).setPayload(AMOUNT);
+    wait.addEventsBuilder().setSequence(2).setPayload(AMOUNT);
+
+    List<EventInfo> events =
+        ((HistoryItem.Wait)
+                HistoryItem.fromPage(UnmarkedPayloads.markPayloads(page.build()))
+                    .getFirst()
+                    .operation())
+            .events();
+
+    assertThatThrownBy(() -> events.get(0).payload().orElseThrow().decode(Charge.class))
+        .hasMessageContaining("its sender is unknown");
+    assertThat(events.get(1).payload().orElseThrow().decode(Charge.class))
+        .isEqualTo(new Charge(1200L));
+  }
+
+  @Test
+  void inputAndEventOfAPartitionAtVersion3HaveAnUnknownSender() {
+    var result = QueryResult.newBuilder();
+    result.getRunBuilder().setInput(AMOUNT);
+    result.addEventsBuilder().setSequence(7).setPayload(AMOUNT);
+
+    QueryResult marked = UnmarkedPayloads.markPayloads(result.build());
+
+    assertThat(List.of(marked.getRun().getInput(), marked.getEvents(0).getPayload()))
+        .allMatch(Payload::getCodecUnknown);
   }
 
   @Test

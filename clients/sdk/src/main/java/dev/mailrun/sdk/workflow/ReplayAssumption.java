@@ -28,8 +28,8 @@ public enum ReplayAssumption {
   LOOPS_ADDED,
 
   /**
-   * The handler depends on no value that the application has decoded outside of its run, and that
-   * the run's earlier release decoded differently.
+   * The handler depends on no value that the application has decoded outside of its run or in a
+   * step, and that two releases decode differently.
    */
   NO_SHARED_VALUES,
 

@@ -63,6 +63,11 @@ public final class PayloadStore {
             ? StoredPayload.newBuilder().setBinary(true)
             : StoredPayload.newBuilder().setContentType(payload.getContentType());
     stored.setCodecUnknown(storesCodecMarks && payload.getCodecUnknown());
+    if (payload.getNeedsCurrentCodec()) {
+      stored.setNeedsCurrentCodec(true);
+      record.setMinWorkerProtocolVersion(
+          Math.max(record.getMinWorkerProtocolVersion(), CodecMarks.FIRST_VERSION));
+    }
     if (fitsInline(data.size())
         || (hasListSpace && fitsInList(data.size()))
         || reserveLargeInlineBytes(data.size())) {
@@ -77,6 +82,7 @@ public final class PayloadStore {
         .setData(externalId == 0 ? stored.getData() : loadExternal(externalId))
         .setContentType(stored.getBinary() ? BINARY_CONTENT_TYPE : stored.getContentType())
         .setCodecUnknown(stored.getCodecUnknown())
+        .setNeedsCurrentCodec(stored.getNeedsCurrentCodec())
         .build();
   }
 

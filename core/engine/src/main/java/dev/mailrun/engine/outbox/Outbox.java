@@ -295,6 +295,7 @@ public final class Outbox {
         Payload.newBuilder()
             .setData(outcome.build().toByteString())
             .setContentType("application/x-protobuf")
+            .setNeedsCurrentCodec(outcome.getResult().getNeedsCurrentCodec())
             .build();
     SendEvent.Builder send =
         createSend(run, Limits.CHILD_EVENT_PREFIX + run.runId, payload, context)

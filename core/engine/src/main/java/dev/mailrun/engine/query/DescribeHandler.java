@@ -11,6 +11,7 @@ import dev.mailrun.protocol.RunDescription;
 public final class DescribeHandler implements RunQueryHandler {
   @Override
   public void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result) {
+    RunQueries.addUnmarkedEventCount(result, run, context);
     RunDescription.Builder description = RunQueries.describeRun(run, true, context);
     RetryingStep step = new RetryingSteps(run, new ScanBudget()).describeStep("");
     result.setRun(step == null ? description : description.setRetryingStep(step));

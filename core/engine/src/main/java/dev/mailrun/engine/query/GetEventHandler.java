@@ -27,6 +27,7 @@ public final class GetEventHandler implements RunQueryHandler {
           && sequence <= run.mailbox.getUnmarkedEventCount()) {
         description.getPayloadBuilder().setCodecUnknown(true);
       }
+      RunQueries.addUnmarkedEventCount(result, run, context);
       result.addEvents(description);
     }
   }

@@ -27,6 +27,7 @@ public final class ReadHistoryHandler implements RunQueryHandler {
         request.getAcceptsBlocks() && request.getIncludePayloads()
             ? run.history.readTaskPage(fromPosition, maxEntryCount, SkippedRanges.NONE)
             : run.history.readPage(fromPosition, maxEntryCount, request.getIncludePayloads());
+    RunQueries.addUnmarkedEventCount(result, run, context);
     result
         .setRun(
             RunQueries.describeRun(run, request.getIncludePayloads() && fromPosition == 0, context))

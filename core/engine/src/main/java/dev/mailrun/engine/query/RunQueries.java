@@ -103,6 +103,13 @@ final class RunQueries {
     return description.setState(state).setAcknowledged(event.getAcknowledged());
   }
 
+  /** Every result with an event's payload or an input needs this. */
+  static void addUnmarkedEventCount(QueryResult.Builder result, Run run, LogContext context) {
+    if (context.rules().storesCodecMarks()) {
+      result.setUnmarkedEventCount(run.mailbox.getUnmarkedEventCount());
+    }
+  }
+
   static void setEventNotFound(QueryResult.Builder result, long sequence) {
     result
         .setCode(RESULT_CODE_EVENT_NOT_FOUND)

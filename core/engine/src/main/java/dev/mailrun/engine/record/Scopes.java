@@ -63,6 +63,7 @@ public final class Scopes {
               .setName(marker.getName())
               .setIterationCount(marker.getValue())
               .setState(marker.getScope().getValue())
+              .setCodecVersion(marker.getScope().getCodecVersion())
               .setEnded(marker.getScope().getEnded())
               .setRecordedAt(entry.getRecordedAt())
               .build());

@@ -13,6 +13,7 @@ import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.label.Labels;
 import dev.mailrun.engine.lifecycle.Cancellations;
@@ -32,6 +33,7 @@ import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StepFailures;
@@ -186,14 +188,31 @@ public final class Tasks {
             || (!defersParking
                 && (parkIfOverQuota(run, context) || Markers.parkIfOverLimit(run, context)))
             || (resolved != null && Cancellations.parkIfIgnored(run, resolved.getWait(), context));
+    boolean needsOtherWorker = resolved != null && needsOtherWorker(run, resolved);
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)
-            .setTaskContinues(run.hasHandlerWork() && !endsGeneration && !parked);
+            .setTaskContinues(
+                run.hasHandlerWork() && !endsGeneration && !parked && !needsOtherWorker);
     RepeatedCommits.recordCommit(run, commit, result.getTaskContinues(), context);
-    if (resolved != null) {
+    if (resolved != null && !needsOtherWorker) {
       result.setResolvedEntry(resolved);
     }
     return result.build();
+  }
+
+  /** An event that needs the current codec can arrive while a worker of 0.3.0 has the task. */
+  private static boolean needsOtherWorker(Run run, HistoryEntry entry) {
+    if (!CodecMarks.hasEarlierWriter(run.record)) {
+      return false;
+    }
+    List<MailboxEvent> events =
+        entry.hasWait() ? entry.getWait().getEventsList() : entry.getCloseMailbox().getEventsList();
+    for (MailboxEvent event : events) {
+      if (event.getPayload().getNeedsCurrentCodec()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the index from which the entries of {@code commit} announce at-most-once steps. */

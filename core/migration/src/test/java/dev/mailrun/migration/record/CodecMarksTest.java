@@ -13,12 +13,14 @@ import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
+import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.migration.EarlierPartitions;
 import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Task;
@@ -31,6 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker learns of every event and input that an SDK before 0.4.0 may have encoded. */
 class CodecMarksTest extends EngineTestBase {
+  private static final Payload DEPENDENT_PAYLOAD =
+      createPayload("500").toBuilder().setNeedsCurrentCodec(true).build();
+
   @Override
   @BeforeEach
   protected void startRun() {
@@ -163,6 +168,52 @@ class CodecMarksTest extends EngineTestBase {
     marks.add(run.buildTask(0, 0).getInput().getCodecUnknown());
 
     assertThat(marks).containsOnly(codecVersion == 3);
+  }
+
+  @Test
+  void version3RefusesAPayloadThatNeedsTheCurrentCodec() {
+    Command send = createDependentSend().build();
+
+    assertThat(CommandHandlers.isSupported(send, 3)).isFalse();
+    assertThat(CommandHandlers.isSupported(send, 4)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void eventThatNeedsTheCurrentCodecEndsTheTaskOfAnEarlierWorker(int codecVersion) {
+    switchToVersion4();
+    run.commit(createCommitWithCodec(codecVersion));
+    run.apply(createDependentSend());
+
+    CommandResult result = run.openWait(createWait("price"));
+
+    assertThat(result.getTaskContinues()).isEqualTo(codecVersion == 4);
+    assertThat(result.hasResolvedEntry()).isEqualTo(codecVersion == 4);
+    assertThat(getMinWorkerProtocolVersion()).isEqualTo(4);
+    assertThat(run.getLastWait().getEvents(0).getPayload().getNeedsCurrentCodec()).isTrue();
+  }
+
+  @Test
+  void resultThatNeedsTheCurrentCodecKeepsEarlierWorkersFromTheParent() {
+    switchToVersion4();
+    run.commit(createCommitWithCodec(3));
+    run.startChild("child");
+    run.deliverNext();
+    TestRun child = partition.getRun("child");
+    child.commit(createCommitWithCodec(4).setComplete(DEPENDENT_PAYLOAD));
+    assertThat(getMinWorkerProtocolVersion()).isEqualTo(3);
+
+    child.deliverNext();
+
+    assertThat(getMinWorkerProtocolVersion()).isEqualTo(4);
+  }
+
+  private int getMinWorkerProtocolVersion() {
+    return partition.callPinned(run.runId(), RunHandle::getMinWorkerProtocolVersion);
+  }
+
+  private static Command.Builder createDependentSend() {
+    return Command.newBuilder().setSend(createSend("price", "p1").setPayload(DEPENDENT_PAYLOAD));
   }
 
   private static CommitTask.Builder createCommitWithCodec(int version) {

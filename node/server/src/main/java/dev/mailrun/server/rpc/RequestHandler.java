@@ -305,7 +305,9 @@ public final class RequestHandler {
             responder.accept(NodeResults.DELIVERIES_BLOCKED);
           } else {
             QueryResult marked = UnhostedWorkflows.markResult(result, dispatcher::hasNoWorker);
-            session.respond(Response.newBuilder().setId(requestId).setQueryResult(marked).build());
+            QueryResult answer =
+                session.hasEarlierCodec() ? EarlierClients.checkResult(marked) : marked;
+            session.respond(Response.newBuilder().setId(requestId).setQueryResult(answer).build());
           }
         };
     Query admitted = isWaitRefused ? Queries.withWaitMillis(query, 0) : query;

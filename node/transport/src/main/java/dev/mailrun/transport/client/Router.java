@@ -12,6 +12,8 @@ import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the leader for each {@link Operation}, and keeps the cluster map current. */
 final class Router implements NodeConnection.Listener {
+  private static final int CURRENT_CODEC_VERSION = 4;
+  private static final CommandResult CODEC_UNSUPPORTED =
+      Results.create(
+          ResultCode.RESULT_CODE_UNAVAILABLE,
+          "Release 0.3.0 would read another value from the payload, which has a Kotlin class, a Jackson 3 annotation or a JsonNullable; upgrade every node first");
+
   private static final long MAP_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
@@ -91,10 +99,18 @@ final class Router implements NodeConnection.Listener {
     if (route == null) {
       operation.waitIn(operationsWithoutMap);
       refreshMap();
+    } else if (!supportsCurrentCodec() && operation.call.needsCurrentCodec()) {
+      refreshMap();
+      operation.detach();
+      loop.execute(() -> client.fail(operation, CODEC_UNSUPPORTED));
     } else if (route.suspended || !trySend(route, operation)) {
       operation.waitIn(route.waitingOperations);
       suspendRoute(route);
     }
+  }
+
+  private boolean supportsCurrentCodec() {
+    return table != null && table.getMap().getStateMachineVersion() >= CURRENT_CODEC_VERSION;
   }
 
   /** Records that a leader has executed {@code operation}. */

@@ -19,6 +19,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
@@ -27,6 +28,7 @@ import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClientTest {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
@@ -91,6 +94,35 @@ class ClusterClientTest {
     cluster.advanceMillis(10);
     assertThat(first.requests).hasSize(1);
     first.kill();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void payloadThatNeedsTheCurrentCodecReachesNoNodeBeforeVersion4(boolean hasMap) {
+    cluster.map = cluster.map.toBuilder().setStateMachineVersion(3).build();
+    if (hasMap) {
+      connect();
+    }
+    Payload payload = Payload.newBuilder().setNeedsCurrentCodec(true).build();
+    StartRun start = StartRun.newBuilder().setWorkflow("order").setInput(payload).build();
+    List<Command.Builder> commands =
+        List.of(
+            Command.newBuilder().setStart(start),
+            Command.newBuilder().setSend(SEND.getSend().toBuilder().setPayload(payload)),
+            Command.newBuilder().setSend(SEND.getSend().toBuilder().setStart(start)));
+
+    commands.forEach(command -> submit(command.setRunId("run").build()));
+    cluster.advanceMillis(1_000);
+    assertThat(results).hasSize(3).containsOnly(ResultCode.RESULT_CODE_UNAVAILABLE);
+    assertThat(List.of(first, second, third)).allMatch(node -> node.requests.isEmpty());
+
+    cluster.map = cluster.map.toBuilder().setVersion(2).setStateMachineVersion(4).build();
+    submit(commands.getFirst().build());
+    cluster.advanceMillis(2_000);
+    results.clear();
+    submit(commands.get(1).setRunId("other").build());
+    cluster.advanceMillis(1_000);
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
   }
 
   @Test

@@ -29,7 +29,9 @@ final class Jackson3Guard extends NopAnnotationIntrospector
       findClass("tools.jackson.databind.ValueDeserializer") != null;
 
   private static final long serialVersionUID = 1;
-  private static final String PACKAGE_NAME = "tools.jackson.databind.annotation";
+  static final String PACKAGE_NAME = "tools.jackson.databind.annotation";
+  private static final @Nullable Class<?> SELF_SERIALIZING_TYPE =
+      findClass("tools.jackson.databind.JacksonSerializable");
 
   /** The elements that {@link Jackson3Introspector} applies. Later releases may add others. */
   private static final Map<String, Set<String>> SUPPORTED_ELEMENTS_BY_ANNOTATION =
@@ -153,7 +155,12 @@ final class Jackson3Guard extends NopAnnotationIntrospector
         .orElse(null);
   }
 
-  private static @Nullable Class<?> findClass(String name) {
+  /** Returns whether {@code type} writes itself through Jackson 3, as its {@code JsonNode} does. */
+  static boolean isSelfSerializing(Class<?> type) {
+    return SELF_SERIALIZING_TYPE != null && SELF_SERIALIZING_TYPE.isAssignableFrom(type);
+  }
+
+  static @Nullable Class<?> findClass(String name) {
     try {
       return Class.forName(name, false, Jackson3Guard.class.getClassLoader());
     } catch (ClassNotFoundException | LinkageError e) {

@@ -37,7 +37,11 @@ final class JsonNullables {
   private JsonNullables() {}
 
   static boolean isJsonNullable(JavaType type) {
-    return type.getRawClass().getName().equals("org.openapitools.jackson.nullable.JsonNullable");
+    return isJsonNullable(type.getRawClass());
+  }
+
+  static boolean isJsonNullable(Class<?> type) {
+    return type.getName().equals("org.openapitools.jackson.nullable.JsonNullable");
   }
 
   static Object createUndefined(JavaType type) {

@@ -53,7 +53,7 @@ public final class Payloads {
     if (difference != null) {
       throw new IllegalArgumentException("Cannot encode the value without a change: " + difference);
     }
-    return payload;
+    return VersionDependence.markPayload(codec, value, type, payload);
   }
 
   /** Describes what a reader with the class of {@code value} would get changed, or returns null. */

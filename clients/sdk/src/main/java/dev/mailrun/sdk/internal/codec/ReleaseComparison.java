@@ -40,7 +40,8 @@ public record ReleaseComparison<T>(
    */
   public T decode(Payload payload, Function<Payload, T> ambiguousDecoder) {
     if (type.getType() == EncodedValue.class) {
-      return ThreadRules.callForUnknownSender(currentRules, () -> decoder.apply(payload));
+      return ThreadRules.callWithMark(
+          currentRules, ThreadRules.PayloadMark.CODEC_UNKNOWN, () -> decoder.apply(payload));
     }
     if (Payloads.isExactType(codec, type.getType())) {
       return decodeWithRules(currentRules, payload);

@@ -126,6 +126,7 @@ public final class StrictJson {
       super.setupModule(context);
       context.insertAnnotationIntrospector(new FieldIntrospector());
       context.insertAnnotationIntrospector(new Jackson3Guard());
+      context.insertAnnotationIntrospector(new VersionDependence());
       context.appendAnnotationIntrospector(new ForeignNames());
       if (Jackson3Guard.HAS_JACKSON_3) {
         context.appendAnnotationIntrospector(Jackson3Introspector.create());

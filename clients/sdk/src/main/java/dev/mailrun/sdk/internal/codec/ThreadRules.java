@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadRules {
   private static final ThreadLocal<Supplier<CodecRules>> SELECTOR = new ThreadLocal<>();
 
-  private record FixedSelector(CodecRules rules, boolean isSenderUnknown)
-      implements Supplier<CodecRules> {
+  /** What the payload of a decoding states about the rules that wrote it. */
+  public enum PayloadMark {
+    NONE,
+    CODEC_UNKNOWN,
+    NEEDS_CURRENT_CODEC
+  }
+
+  private record FixedSelector(CodecRules rules, PayloadMark mark) implements Supplier<CodecRules> {
     @Override
     public CodecRules get() {
       return rules;
@@ -22,17 +28,18 @@ public final class ThreadRules {
 
   /** Runs {@code action} with {@code rules}, also inside a handler. */
   public static <T extends @Nullable Object> T callWithRules(CodecRules rules, Supplier<T> action) {
-    return callWithSelector(new FixedSelector(rules, false), action);
+    return callWithMark(rules, PayloadMark.NONE, action);
   }
 
-  /** Like {@link #callWithRules}, for a payload that 0.3.0 may have written. */
-  static <T extends @Nullable Object> T callForUnknownSender(CodecRules rules, Supplier<T> action) {
-    return callWithSelector(new FixedSelector(rules, true), action);
+  /** Like {@link #callWithRules}, for a payload with {@code mark}. */
+  public static <T extends @Nullable Object> T callWithMark(
+      CodecRules rules, PayloadMark mark, Supplier<T> action) {
+    return callWithSelector(new FixedSelector(rules, mark), action);
   }
 
-  /** Returns whether the innermost rules are those of {@link #callForUnknownSender}. */
-  public static boolean isSenderUnknown() {
-    return SELECTOR.get() instanceof FixedSelector fixed && fixed.isSenderUnknown();
+  /** Returns the mark that came with the innermost rules. */
+  public static PayloadMark getPayloadMark() {
+    return SELECTOR.get() instanceof FixedSelector fixed ? fixed.mark() : PayloadMark.NONE;
   }
 
   /** Runs {@code handler}, and calls {@code selector} whenever it maps a value itself. */
@@ -69,7 +76,7 @@ public final class ThreadRules {
   }
 
   /** Returns the rules of an encoding or decoding that the calling thread starts now. */
-  static CodecRules selectRules() {
+  public static CodecRules selectRules() {
     Supplier<CodecRules> selector = SELECTOR.get();
     CodecRules rules = selector == null ? CodecRules.CURRENT : selector.get();
     return rules.equals(CodecRules.CURRENT)

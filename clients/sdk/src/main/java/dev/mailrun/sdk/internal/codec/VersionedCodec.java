@@ -29,6 +29,14 @@ public abstract class VersionedCodec implements PayloadCodec {
     return hasVersions ? getCopy(ThreadRules.selectRules()) : this;
   }
 
+  /**
+   * Like {@link #selectCopy}, for a decoding. The application's own stays with this mapper, which
+   * follows the same rules and lets {@link SharedValues} compare the value.
+   */
+  protected final VersionedCodec selectDecoder() {
+    return ThreadRules.findFixedRules() == null ? this : selectCopy();
+  }
+
   /** Returns {@code codec} with {@code rules}, if it has versions. */
   public static PayloadCodec applyRules(PayloadCodec codec, CodecRules rules) {
     return codec instanceof VersionedCodec versioned && versioned.hasVersions

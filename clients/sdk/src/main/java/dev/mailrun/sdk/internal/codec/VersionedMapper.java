@@ -58,7 +58,7 @@ final class VersionedMapper extends JsonMapper {
   /** Jackson's own conversion bypasses {@link Context#readRootValue}. */
   @Override
   protected Object _convert(Object value, JavaType type) {
-    if (findOtherRules(_deserializationConfig) == null && !ThreadRules.isOutsideRuns()) {
+    if (findOtherRules(_deserializationConfig) == null && ThreadRules.findFixedRules() != null) {
       return super._convert(value, type);
     }
     try (var tokens = new TokenBuffer(this, false)) {
@@ -189,13 +189,13 @@ final class VersionedMapper extends JsonMapper {
     public @Nullable Object readRootValue(
         JsonParser parser, JavaType type, JsonDeserializer<Object> deserializer, Object target)
         throws IOException {
-      // A second decoding would change target again.
       Object value =
-          target == null
-                  && CodecRules.of(_config).equals(CodecRules.CURRENT)
-                  && SharedValues.needsComparison(parser, type)
+          CodecRules.of(_config).equals(CodecRules.CURRENT)
               ? SharedValues.readAndCompare(
-                  parser, type, tokens -> readWithThreadRules(tokens, type, deserializer, target))
+                  parser,
+                  type,
+                  target,
+                  (tokens, updated) -> readWithThreadRules(tokens, type, deserializer, updated))
               : readWithThreadRules(parser, type, deserializer, target);
       // A deserializer that reads a nested value through its parser also gets here.
       if (parser instanceof ParserBase && parser.getParsingContext().inRoot()) {
@@ -205,7 +205,10 @@ final class VersionedMapper extends JsonMapper {
     }
 
     private Object readWithThreadRules(
-        JsonParser parser, JavaType type, JsonDeserializer<Object> deserializer, Object target)
+        JsonParser parser,
+        JavaType type,
+        JsonDeserializer<Object> deserializer,
+        @Nullable Object target)
         throws IOException {
       CodecRules rules = findOtherRules(_config);
       Object value;

@@ -41,6 +41,9 @@ public final class EarlierDecoder {
    */
   private final boolean mayHaveReadSharedValue;
 
+  /** The runs that decode by other rules than the handler of this generation. */
+  private final SharedValues.Origin otherRuns;
+
   /** {@code record} is the one that {@link CodecRecords#selectRecord} returns for {@code task}. */
   public EarlierDecoder(
       PayloadCodec codec,
@@ -52,6 +55,10 @@ public final class EarlierDecoder {
         task.getCodec().getVersion() < CodecVersion.CURRENT
             && (record.getVersion() < CodecVersion.CURRENT || record.getEarlierVersion() != 0)
             && !assumptions.contains(ReplayAssumption.NO_SHARED_VALUES);
+    this.otherRuns =
+        CodecRecords.findVersion(record, unused -> true) == CodecVersion.CURRENT
+            ? SharedValues.Origin.EARLIER_RUN
+            : SharedValues.Origin.CURRENT_RUN;
     this.codec = codec;
     this.assumptions = assumptions;
     this.mayHaveUnrecordedErrors = hasPositionKeys;
@@ -126,7 +133,10 @@ public final class EarlierDecoder {
    * Throws the error that a worker with {@code version} got for {@code payload} and did not record.
    */
   public void replayUnrecordedError(int version, Payload payload, TypeToken<?> type) {
-    PayloadDecodeException error = isLenient(version) ? LenientJson.findError(payload, type) : null;
+    PayloadDecodeException error =
+        isLenient(version) && !payload.getNeedsCurrentCodec()
+            ? LenientJson.findError(payload, type)
+            : null;
     if (error != null) {
       throw error;
     }
@@ -136,6 +146,7 @@ public final class EarlierDecoder {
   public boolean isUnrecordedError(int version, Payload payload, TypeToken<?> type) {
     return mayHaveUnrecordedErrors
         && hasVersion(version)
+        && !payload.getNeedsCurrentCodec()
         && LenientJson.findError(payload, type) != null;
   }
 
@@ -168,12 +179,27 @@ public final class EarlierDecoder {
 
   /** Throws if the handler may have read another value than a worker of 0.3.0 reads. */
   public void requireNoSharedValue() {
-    JavaType type = SharedValues.findChangedType();
+    JavaType type = SharedValues.findChangedType(SharedValues.Origin.APPLICATION);
     if (type != null && mayHaveReadSharedValue) {
       throw new AmbiguousHistoryException(
           "the application has decoded a "
               + type.toCanonical()
               + " that had another value before 0.4.0, and the handler may read that value",
+          ReplayAssumption.NO_SHARED_VALUES);
+    }
+  }
+
+  /**
+   * Throws if a handler or step with other rules may have cached a value for this handler. No
+   * commit ends that risk, because the first run in each process determines the content of a cache.
+   */
+  public void requireNoCachedValue() {
+    JavaType type = SharedValues.findChangedType(otherRuns);
+    if (type != null && !assumptions.contains(ReplayAssumption.NO_SHARED_VALUES)) {
+      throw new AmbiguousHistoryException(
+          "a handler or step has decoded a "
+              + type.toCanonical()
+              + " that has another value under the rules of this run's release, and this handler may read that value from a cache",
           ReplayAssumption.NO_SHARED_VALUES);
     }
   }

@@ -331,6 +331,7 @@ final class HistoryCursor implements ScopedState {
       if (lacksCodecRecord() || getTask().getStateMachineVersion() < 4) {
         earlierDecoder.requireNoSharedValue();
       }
+      earlierDecoder.requireNoCachedValue();
     } catch (AmbiguousHistoryException e) {
       throw crash(e);
     }

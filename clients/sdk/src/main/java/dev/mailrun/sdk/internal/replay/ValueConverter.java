@@ -15,6 +15,7 @@ import dev.mailrun.sdk.internal.codec.ObjectGraphs;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.codec.ThreadRules;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
+import dev.mailrun.sdk.internal.codec.VersionDependence;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import dev.mailrun.sdk.internal.migration.CodecRecords;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
@@ -72,7 +73,9 @@ record ValueConverter(
     if (payload.getData().size() > Limits.MAX_PAYLOAD_BYTES) {
       throw new TooLargeException(description, payload.getData().size());
     }
-    return payload;
+    return versions.getVersion() == CodecVersion.CURRENT
+        ? VersionDependence.markPayload(codec, value, type, payload)
+        : payload;
   }
 
   Payload encodeStepResult(String stepName, @Nullable Object result, TypeToken<?> type) {
@@ -328,6 +331,13 @@ record ValueConverter(
       Payload payload,
       TypeToken<T> type,
       BiFunction<PayloadCodec, Payload, T> decoder) {
+    if (payload.getNeedsCurrentCodec()) {
+      // No worker of an earlier release has got this payload, whatever its position.
+      return ThreadRules.callWithMark(
+          selectRules(CodecVersion.CURRENT, isNew),
+          ThreadRules.PayloadMark.NEEDS_CURRENT_CODEC,
+          () -> decoder.apply(codec, payload));
+    }
     if (EarlierDecoder.hasVersion(version)) {
       return earlierDecoder.decode(version, payload, type, rules -> decoder.apply(rules, payload));
     }

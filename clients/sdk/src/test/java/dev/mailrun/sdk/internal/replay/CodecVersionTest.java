@@ -50,10 +50,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -552,18 +556,150 @@ final class CodecVersionTest implements TaskOwner {
   }
 
   @Test
-  void unchangedValueOrValueOfAStepParksNoRunOfRelease3() {
+  void unchangedValueParksNoRunOfRelease3() {
     addStepOfRelease3();
-    var unused =
-        Payloads.decode(
-            createPayload("{\"sku\":\"a\",\"attributes\":{\"kg\":[0.1,1.00000000000000000001]}}"),
-            Item.class);
+    Payload item =
+        createPayload("{\"sku\":\"a\",\"attributes\":{\"kg\":[0.1,1.00000000000000000001]}}");
+    var unused = Payloads.decode(item, Item.class);
     Workflow<Void, String> handler =
         (context, input) ->
-            runStep(context, "") + context.step("pay", Long.class, step -> decodePrice().euros());
+            runStep(context, "")
+                + context.step(
+                    "pay", String.class, step -> Payloads.decode(item, Item.class).sku());
 
-    assertThat(getResult(Void.class, handler)).isEqualTo("5");
-    assertThat(getResult(Void.class, handler)).isEqualTo("5");
+    assertThat(getResult(Void.class, handler)).isEqualTo("a");
+    assertThat(getResult(Void.class, handler)).isEqualTo("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void valueThatANewRunHasCachedParksARunOfRelease3(boolean isFromStep, boolean hasCurrentRecord) {
+    var cache = new ConcurrentHashMap<String, Price>();
+    Supplier<Price> cachedPrice = () -> cache.computeIfAbsent("price", key -> decodePrice());
+    assumptions.clear();
+    var unused =
+        getResult(
+            Void.class,
+            (context, input) ->
+                isFromStep
+                    ? context.step("load", String.class, step -> cachedPrice.get().toString())
+                    : cachedPrice.get().toString());
+    addStepOfRelease3();
+    if (hasCurrentRecord) {
+      task.getCodecBuilder().setVersion(4).setEarlierVersion(3).setEarlierLength(1);
+    }
+    Workflow<Void, String> handler = (context, input) -> runStep(context, cachedPrice.get());
+
+    assertParksFor(ReplayAssumption.NO_SHARED_VALUES, Void.class, handler);
+
+    assumptions.add(ReplayAssumption.NO_SHARED_VALUES);
+    assertThat(getResult(Void.class, handler)).isEqualTo(new Price(5).toString());
+  }
+
+  @Test
+  void valueThatARunOfRelease3HasCachedParksANewRun() {
+    var cache = new ConcurrentHashMap<String, Price>();
+    Workflow<Void, String> handler =
+        (context, input) -> runStep(context, cache.computeIfAbsent("price", key -> decodePrice()));
+    addStepOfRelease3();
+    assertThat(getResult(Void.class, handler)).isEqualTo(new Price(500).toString());
+
+    task.getCodecBuilder().setVersion(CodecVersion.CURRENT);
+
+    assertParksFor(ReplayAssumption.NO_SHARED_VALUES, Void.class, handler);
+  }
+
+  @Test
+  void eventThatANewRunDecodesItselfParksNoRunOfRelease3() {
+    assumptions.clear();
+    task.getCodecBuilder().setVersion(CodecVersion.CURRENT);
+    addEvent("{\"euros\":500}");
+    assertThat(getResult(Void.class, (context, input) -> decodeRawPrice(context)))
+        .isEqualTo(new Price(5).toString());
+    history.clear();
+    addStepOfRelease3();
+
+    assertThat(getResult(Void.class, (context, input) -> runStep(context, "done")))
+        .isEqualTo("done");
+  }
+
+  private static String decodeRawPrice(WorkflowContext context) {
+    EncodedValue value = context.waitFor(EventKey.of("value", EncodedValue.class)).payload();
+    return String.valueOf(value.decode(Price.class));
+  }
+
+  static final class MutablePrice {
+    @JsonDeserialize(converter = ToEuros.class)
+    public long euros;
+  }
+
+  @Test
+  void changedValueOfAnUpdatingReaderParksARunOfRelease3() throws IOException {
+    addStepOfRelease3();
+    var mapper = JacksonCodec.createMapperBuilder().build();
+    var price = new MutablePrice();
+    Workflow<Void, String> handler = (context, input) -> runStep(context, price.euros);
+    List<Integer> list = new ArrayList<>(List.of(1));
+    assertThat(mapper.readerForUpdating(list).<List<Integer>>readValue("[2]"))
+        .containsExactly(1, 2);
+    assertThat(getResult(Void.class, handler)).isEqualTo("0");
+
+    var unused = mapper.readerForUpdating(price).readValue("{\"euros\":500}");
+
+    assertThat(price.euros).isEqualTo(5);
+    assertParksFor(ReplayAssumption.NO_SHARED_VALUES, Void.class, handler);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void valueOfACurrentSenderKeepsItsMeaningAtAnEarlierPosition(int earlierVersion) {
+    Payload price = Payloads.encodeUnchanged(codec, new Price(12), Object.class);
+    task.setKeyScheme(KEY_SCHEME_OCCURRENCE)
+        .setInput(price)
+        .getCodecBuilder()
+        .setVersion(4)
+        .setEarlierVersion(earlierVersion)
+        .setFirstPosition(2)
+        .setEarlierLength(2);
+    addEvent("value", price);
+    addEvent("value", price);
+
+    assertThat(
+            getResult(
+                Price.class,
+                (context, input) ->
+                    input + readEvent(context, Price.class) + decodeRawPrice(context)))
+        .isEqualTo(new Price(12).toString().repeat(3));
+  }
+
+  @Test
+  void onlyAValueThatRelease3ReadsDifferentlyNeedsTheCurrentCodec() {
+    assertThat(
+            Stream.of(
+                new Price(12),
+                List.of(new Price(12)),
+                new Charge("declined"),
+                new Price(0),
+                new Route(Set.copyOf(PORTS))))
+        .map(value -> Payloads.encodeUnchanged(codec, value, Object.class).getNeedsCurrentCodec())
+        .containsExactly(true, true, true, false, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void eventOfAHandlerNeedsTheCurrentCodecIfThatWroteIt(int stateMachineVersion) {
+    task.setStateMachineVersion(stateMachineVersion);
+
+    Command command =
+        runHandler(
+            Void.class,
+            (context, input) -> {
+              context.send("other", EventKey.of("price", Price.class), new Price(12));
+              return "";
+            });
+
+    assertThat(command.getCommit().getEntries(0).getSendEvent().getPayload().getNeedsCurrentCodec())
+        .isEqualTo(stateMachineVersion == 4);
   }
 
   /** Release 0.3.0 ignores the annotations, and stores the amount as it is. */
