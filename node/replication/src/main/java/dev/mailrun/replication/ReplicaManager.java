@@ -53,6 +53,9 @@ public interface ReplicaManager {
   /** Returns whether this node should lead, as of the last tick. */
   Fitness getFitness();
 
+  /** Returns how much this node should lead, from 0 to 100 for a node as fast as its peers. */
+  int getCapacityPercent();
+
   /** Runs {@code listener} after a replica's existence, leader, members or slots changed. */
   void addChangeListener(Runnable listener);
 

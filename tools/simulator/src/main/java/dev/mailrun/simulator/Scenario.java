@@ -106,6 +106,7 @@ enum Scenario {
   REGION_LOSS(RegionScenarios::loseRegion, RegionScenarios::drawShape),
   RESIZE_WITH_FAULTS(RegionScenarios::resizeWithFaults, RegionScenarios::drawThreeReplicas),
   RESIZE_WITH_REGION_LOSS(RegionScenarios::loseRegionInResize, RegionScenarios::drawThreeReplicas),
+  MIXED_SPEEDS(MixedSpeedScenario::run, MixedSpeedScenario::drawShape),
   SUSTAINED_RACE(RandomScenarios::runSustainedRace, ClusterShape::drawForHighLoad),
   HELD_BACK_APPEND(ReportedFaults::holdBackAppendOfDeposedLeader),
   UNCOMMITTED_EXPIRY(ReportedFaults::reelectLeaderWithUncommittedExpiry),
@@ -131,11 +132,11 @@ enum Scenario {
                       scenario ->
                           !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
-                  .filter(scenario -> scenario != CHILD_POLICIES)
                   .filter(scenario -> scenario != ZONE_RETURN && scenario != ZONE_OVERLOAD)
                   .filter(
                       scenario ->
                           !EnumSet.range(REGION_LOSS, RESIZE_WITH_REGION_LOSS).contains(scenario))
+                  .filter(scenario -> scenario != CHILD_POLICIES && scenario != MIXED_SPEEDS)
                   .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(

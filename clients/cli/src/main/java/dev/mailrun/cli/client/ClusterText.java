@@ -158,6 +158,7 @@ final class ClusterText {
         .addField("REPLICAS", "replicaCount")
         .addField("LEADERS", "leaderCount")
         .addField("FITNESS", "fitness")
+        .addField("CAPACITY %", "capacityPercent")
         .addField("COMMANDS/S", "replicaLoad")
         .add("SIZE", ClusterText::formatSize)
         .printRows(output, nodes);

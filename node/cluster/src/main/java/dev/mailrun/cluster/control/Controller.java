@@ -146,6 +146,9 @@ final class Controller {
       node.setConnectionCount(report == null ? 0 : report.getConnectionCount());
       node.setDiskStateValue(report == null ? 0 : report.getDiskStateValue());
       node.setFitnessValue(report == null ? 0 : report.getFitnessValue());
+      if (report != null && report.hasCapacityPercent()) {
+        node.setCapacityPercent(report.getCapacityPercent());
+      }
     }
     boolean settled = settledVersion == history.getVersion() && StatusBuilder.isAtRest(status);
     return status.setControllerAvailable(true).setSettled(settled).build();
@@ -214,6 +217,7 @@ final class Controller {
         groups,
         loads.indexLoadRatios(),
         reports.indexFreeDiskBytes(),
+        reports.indexCapacityPercents(),
         reports.listImpairedNodeIds(),
         failureDetector.findLostNodeIds(machine.getMap()),
         moveTimer.findStalledGroupIds(getTopology(), leaders, reports.getTickCount()),

@@ -33,6 +33,7 @@ final class ReportCollector {
             .addAllBannedNodeIds(context.getPeers().listUnpublishedBans())
             .setFreeDiskBytes(freeDiskBytes)
             .setDiskState(context.replicas().getDiskState())
+            .setCapacityPercent(context.replicas().getCapacityPercent())
             .setFitness(context.replicas().getFitness());
     NodeInfo listed = context.getTopology().findNode(context.getNodeId());
     if (listed != null

@@ -75,6 +75,12 @@ final class ReportTable {
         .collect(Collectors.toSet());
   }
 
+  Map<Integer, Integer> indexCapacityPercents() {
+    return reportsByNodeId.values().stream()
+        .filter(NodeReport::hasCapacityPercent)
+        .collect(Collectors.toMap(NodeReport::getNodeId, NodeReport::getCapacityPercent));
+  }
+
   /** Omits a node whose report preceded its first measurement. */
   Map<Integer, Long> indexFreeDiskBytes() {
     Map<Integer, Long> freeBytes = new HashMap<>();

@@ -11,8 +11,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses preferred leaders. A heavy node often shares no partition with a light one, so the search
- * is breadth-first for a chain of transfers that lowers the sum of squared weights. A chain may end
+ * Chooses preferred leaders, in proportion to the nodes' capacities. That minimizes the sum of their
+ * costs: a node's squared weight, divided by its capacity. A heavy node often shares no partition with a light one, so the search
+ * is breadth-first for a chain of transfers that lowers the sum. A chain may end
  * where it began, which swaps a large partition for a small one.
  */
 final class LeaderBalancer {
@@ -21,15 +22,15 @@ final class LeaderBalancer {
   /**
    * The last transfer of a chain.
    *
-   * @param cost the change in squared weights of the nodes before {@code receiver}
+   * @param cost the change in the costs of the nodes before {@code receiver}
    */
   private record Transfer(
       @Nullable Transfer previous, PlannedGroup partition, PlannedNode receiver, double cost) {}
 
   private final Layout layout;
   private final List<PlannedNode> eligibleNodes;
-  private final double lowWeight;
-  private final double highWeight;
+  private final double lowUtilization;
+  private final double highUtilization;
 
   private LeaderBalancer(Layout layout) {
     this.layout = layout;
@@ -38,10 +39,11 @@ final class LeaderBalancer {
             .flatMap(partition -> layout.listEligibleLeaders(partition).stream())
             .distinct()
             .toList();
-    double meanWeight =
-        eligibleNodes.stream().mapToDouble(node -> node.leaderWeight).average().orElse(0);
-    this.lowWeight = meanWeight * (1 - BALANCE_TOLERANCE);
-    this.highWeight = meanWeight * (1 + BALANCE_TOLERANCE);
+    double meanUtilization =
+        eligibleNodes.stream().mapToDouble(node -> node.leaderWeight).sum()
+            / eligibleNodes.stream().mapToDouble(node -> node.capacity).sum();
+    this.lowUtilization = meanUtilization * (1 - BALANCE_TOLERANCE);
+    this.highUtilization = meanUtilization * (1 + BALANCE_TOLERANCE);
   }
 
   /** Unlike balancing, this needs no imbalance and waits for no move or split of another group. */
@@ -51,7 +53,7 @@ final class LeaderBalancer {
       if (!eligibleLeaders.contains(group.getLeader()) && !group.splitting) {
         eligibleLeaders.stream()
             .filter(group::isInSync)
-            .min(Comparator.comparingDouble(member -> member.leaderWeight))
+            .min(Comparator.comparingDouble(member -> computeCost(member, 0, group.weight)))
             .ifPresent(member -> layout.setPreferredLeader(group, member));
       }
     }
@@ -65,13 +67,13 @@ final class LeaderBalancer {
     List<PlannedNode> nodes =
         eligibleNodes.stream()
             .sorted(
-                Comparator.<PlannedNode>comparingDouble(node -> -node.leaderWeight)
+                Comparator.<PlannedNode>comparingDouble(node -> -node.getLeaderUtilization())
                     .thenComparingInt(node -> node.id))
             .toList();
     int budget = layout.getConcurrencyLimit();
     for (PlannedNode node : nodes) {
       boolean imbalanced =
-          node.leaderWeight > highWeight || nodes.getLast().leaderWeight < lowWeight;
+          isOverloaded(node) || isUnderloaded(nodes.getLast());
       Transfer chain = imbalanced && budget > 0 ? findChain(node) : null;
       for (Transfer transfer = chain; transfer != null; transfer = transfer.previous()) {
         layout.setPreferredLeader(transfer.partition(), transfer.receiver());
@@ -110,9 +112,9 @@ final class LeaderBalancer {
         continue;
       }
       double cost =
-          incomingCost + computeCost(sender.leaderWeight, incomingWeight - partition.weight);
+          incomingCost + computeCost(sender, 0, incomingWeight - partition.weight);
       for (PlannedNode member : layout.listEligibleLeaders(partition)) {
-        if (member != sender && partition.isInSync(member) && !visitedNodeIds.contains(member.id)) {
+        if (member != sender && !member.impaired && partition.isInSync(member) && !visitedNodeIds.contains(member.id)) {
           queue.add(new Transfer(incoming, partition, member, cost));
         }
       }
@@ -123,20 +125,28 @@ final class LeaderBalancer {
     double weight = last.partition().weight;
     Transfer first = last;
     double minWeight = weight;
-    boolean imbalanced = source.leaderWeight > highWeight;
+    boolean imbalanced = isOverloaded(source);
     for (Transfer transfer = last; transfer != null; transfer = transfer.previous()) {
-      imbalanced |= transfer.receiver().leaderWeight < lowWeight;
+      imbalanced |= isUnderloaded(transfer.receiver());
       first = transfer;
       minWeight = Math.min(minWeight, transfer.partition().weight);
     }
-    double lastWeight =
-        last.receiver().leaderWeight - (last.receiver() == source ? first.partition().weight : 0);
-    double gain = -last.cost() - computeCost(lastWeight, weight);
+    double sentWeight = last.receiver() == source ? first.partition().weight : 0;
+    double gain = -last.cost() - computeCost(last.receiver(), sentWeight, weight);
     // The gain of the lightest transfer alone, across a gap of MIN_GAP_RATIO times its weight.
     return imbalanced && gain > 2 * (PlacementRules.MIN_GAP_RATIO - 1) * minWeight * minWeight;
   }
 
-  private static double computeCost(double weight, double weightChange) {
-    return weightChange * (2 * weight + weightChange);
+  private boolean isOverloaded(PlannedNode node) {
+    return node.getLeaderUtilization() > highUtilization;
+  }
+
+  private boolean isUnderloaded(PlannedNode node) {
+    return node.getLeaderUtilization() < lowUtilization;
+  }
+
+  /** Returns the cost of {@code weightChange} to a node that has given up {@code sentWeight}. */
+  private static double computeCost(PlannedNode node, double sentWeight, double weightChange) {
+    return weightChange * (2 * (node.leaderWeight - sentWeight) + weightChange) / node.capacity;
   }
 }

@@ -10,8 +10,9 @@ import java.util.Set;
  * @param reportsByGroupId the groups that have a leader
  * @param loadRatiosByPartitionId load per slot relative to the cluster's; 1 if missing
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
+ * @param capacityPercentsByNodeId how much each node should lead; 100 if missing
  * @param impairedNodeIds the nodes that are unfit to lead, catching up or warming up; balancing
- *     gives them no replica
+ *     gives them no replica and no leadership
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
  * @param stalledGroupIds the groups whose move has timed out
  * @param loadKnown false while {@code loadRatiosByPartitionId} is not yet meaningful
@@ -21,6 +22,7 @@ public record Observations(
     Map<Integer, GroupReport> reportsByGroupId,
     Map<Integer, Double> loadRatiosByPartitionId,
     Map<Integer, Long> freeBytesByNodeId,
+    Map<Integer, Integer> capacityPercentsByNodeId,
     Set<Integer> impairedNodeIds,
     Set<Integer> lostNodeIds,
     Set<Integer> stalledGroupIds,

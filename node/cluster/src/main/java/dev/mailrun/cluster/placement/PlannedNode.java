@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** A node in a {@link Layout}. Its totals count every move as already finished. */
 final class PlannedNode {
+  /** Above 0, so that the replicas of a partition share it evenly if none has capacity. */
+  private static final int MIN_CAPACITY_PERCENT = 5;
+
   final int id;
 
   /** The failure domains, from the outermost. */
@@ -22,6 +25,10 @@ final class PlannedNode {
   final boolean leaving;
   final boolean lost;
   final boolean impaired;
+
+  /** How much the node should lead, where a normal node has 1. */
+  final double capacity;
+
   final List<PlannedGroup> partitions = new ArrayList<>();
   boolean controller;
   double replicaWeight;
@@ -43,6 +50,8 @@ final class PlannedNode {
     this.leaving = info.getIntent() != NodeIntent.NODE_INTENT_SERVE;
     this.lost = observations.lostNodeIds().contains(id);
     this.impaired = observations.impairedNodeIds().contains(id);
+    int capacityPercent = observations.capacityPercentsByNodeId().getOrDefault(id, 100);
+    this.capacity = Math.max(capacityPercent, MIN_CAPACITY_PERCENT) / 100.0;
     this.freeBytes = observations.freeBytesByNodeId().getOrDefault(id, -1L);
   }
 
@@ -53,6 +62,11 @@ final class PlannedNode {
   /** Returns whether the node is to stay, and is down or silent but not yet given up. */
   boolean isAwaited() {
     return !leaving && !lost && !(alive && hasReported());
+  }
+
+  /** Returns the weight that the node leads for each unit of its capacity. */
+  double getLeaderUtilization() {
+    return leaderWeight / capacity;
   }
 
   boolean hasReported() {

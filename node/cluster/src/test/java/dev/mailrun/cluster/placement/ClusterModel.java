@@ -28,6 +28,7 @@ final class ClusterModel {
   private static final int MAX_ROUNDS = 3000;
 
   final double[] slotLoads = new double[Slots.COUNT + 1];
+  final Map<Integer, Integer> capacityPercentsByNodeId = new HashMap<>();
   final Set<Integer> lostNodeIds = new HashSet<>();
   final Set<Integer> fullNodeIds = new HashSet<>();
   final Set<Integer> impairedNodeIds = new HashSet<>();
@@ -123,6 +124,7 @@ final class ClusterModel {
             reports,
             ratios,
             freeBytes,
+            capacityPercentsByNodeId,
             unfitNodeIds,
             lostNodeIds,
             stalledGroupIds,

@@ -138,7 +138,7 @@ public final class PeerFitness {
     return Math.max(expectedCount, getReport(nodeId).getLeaderCount());
   }
 
-  /** Returns the default report for a peer that is silent . */
+  /** Returns the default report for a peer that is silent. */
   FitnessReport getReport(int nodeId) {
     Peer peer = peersById.get(nodeId);
     return peer == null ? FitnessReport.getDefaultInstance() : peer.report;
@@ -191,6 +191,15 @@ public final class PeerFitness {
 
   public long computeMedianLatencyMicros() {
     return computeMedian(peer -> peer.report.getLatencyMicros());
+  }
+
+  /** A peer of 0.3.0 reports no mean. */
+  public long computeMedianMeanLatencyMicros() {
+    return computeMedian(
+        peer ->
+            peer.report.hasMeanLatencyMicros()
+                ? peer.report.getMeanLatencyMicros()
+                : peer.report.getLatencyMicros());
   }
 
   /** Takes the lower of two middle values, so that one slow peer of two has no effect. */

@@ -1,10 +1,13 @@
 package dev.mailrun.replication.host;
 
+import static dev.mailrun.replication.fitness.SlownessDetector.computeLimitMicros;
+
 import dev.mailrun.protocol.Fitness;
-import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.FitnessInputs;
-import dev.mailrun.replication.fitness.LatencyWindow;
+import dev.mailrun.replication.fitness.CapacityEstimator;
 import dev.mailrun.replication.fitness.PeerFitness;
+import dev.mailrun.replication.fitness.RelapseBackoff;
+import dev.mailrun.replication.fitness.SlownessDetector;
 import dev.mailrun.replication.fitness.Successors;
 import dev.mailrun.replication.group.Group;
 import dev.mailrun.replication.group.GroupTable;
@@ -18,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this node is fit to lead, and transfers its leaderships while it is not. It needs
- * no controller, and affects only who leads, never safety. See journal/fitness.md.
+ * no controller, and affects only who leads, never safety. It also measures the capacity by which
+ * the controller divides leadership among fit nodes. See journal/fitness.md and capacity.md.
  *
  * <p>A node's latency is that of a command: a round trip with its {@linkplain LossEstimator
  * losses}, a log sync and a store read, or the time that committed entries wait if that is longer.
@@ -26,17 +30,13 @@ import org.slf4j.LoggerFactory;
  * Only a comparison with the median peer makes a node slow, so load on all nodes moves nothing.
  */
 final class FitnessMonitor {
-  private static final int SLOW_RATIO = 2;
-  private static final long SLOW_MARGIN_MICROS = 20_000;
-
-  /** A latency from here on counts at once, and ends all of a slow node's leaderships together. */
   private static final long STALL_MICROS = 1_000_000;
 
   /** A second of backlog is no stall while all nodes are busy, as after a power loss. */
   private static final long BUSY_APPLY_STALL_MICROS = 3_000_000;
 
-  /** An overloaded node may need to lose only one group, so transfers are this far apart. */
-  private static final int TRANSFER_INTERVAL_TICKS = 4;
+  /** The time constant of the mean latency. Unlike a median, a mean includes short stalls. */
+  private static final int MEAN_TICKS = 10;
 
   /** Lets peers report an impairment that all nodes share before any of them acts on it. */
   private static final int CONFIRMATION_TICKS = 3;
@@ -57,22 +57,20 @@ final class FitnessMonitor {
   private final LogWriter writer;
   private final PeerFitness peers;
   private final long tickMicros;
-  private final LatencyWindow pathLatencies = new LatencyWindow();
-  private final LatencyWindow applyDelays = new LatencyWindow();
+  private final SlownessDetector slowness = new SlownessDetector();
+  private final CapacityEstimator capacity = new CapacityEstimator();
+  private final RelapseBackoff recovery = new RelapseBackoff(MIN_RECOVERY_TICKS, MAX_RECOVERY_TICKS);
 
   private FitnessInputs inputs = new FitnessInputs() {};
   private Fitness fitness = Fitness.FITNESS_FIT;
-  private long latencyMicros;
+  private long meanLatencyMicros;
 
-  /** Includes the last sample, so peers know of a common slowdown before their medians rise. */
-  private long reportedLatencyMicros;
+  /** The mean or the last sample, if higher, so that peers know of a common slowdown at once. */
+  private long latencyMicros;
 
   private long peerLatencyMicros;
   private long tickCount;
   private long impairedTicks;
-  private long nextTransferTick;
-  private long recoveryEndTick;
-  private int recoveryTicks = MIN_RECOVERY_TICKS;
 
   FitnessMonitor(HostContext context, GroupTable groups, LogWriter writer) {
     this.context = context;
@@ -90,6 +88,10 @@ final class FitnessMonitor {
     return fitness;
   }
 
+  int getCapacityPercent() {
+    return capacity.getCapacityPercent();
+  }
+
   void tick(boolean catchingUp) {
     tickCount++;
     peers.tick();
@@ -101,18 +103,22 @@ final class FitnessMonitor {
     if (impairment != Fitness.FITNESS_FIT) {
       extendRecovery(impairment, !ledGroups.isEmpty());
       setFitness(impairment);
-      if (impairedTicks >= CONFIRMATION_TICKS) {
+      if (impairment == Fitness.FITNESS_SLOW || impairedTicks >= CONFIRMATION_TICKS) {
         transferLeaderships(ledGroups);
       }
     } else if (catchingUp || (!peers.areMostPeersCold() && inputs.isWarmingUp())) {
       setFitness(Fitness.FITNESS_CATCHING_UP);
     } else {
-      setFitness(tickCount < recoveryEndTick ? Fitness.FITNESS_RECOVERING : Fitness.FITNESS_FIT);
+      setFitness(recovery.isActive(tickCount) ? Fitness.FITNESS_RECOVERING : Fitness.FITNESS_FIT);
+    }
+    if (peers.hasReports() && !catchingUp && !inputs.isWarmingUp()) {
+      measureCapacity();
     }
     peers.setOwnReport(
         FitnessReport.newBuilder()
             .setFitness(fitness.getNumber())
-            .setLatencyMicros(reportedLatencyMicros)
+            .setLatencyMicros(latencyMicros)
+.setMeanLatencyMicros(meanLatencyMicros)
             .setLeaderCount(ledGroups.size())
             .setCold(tickCount < COLD_TICKS)
             .setCpuLoadPercent(inputs.pollCpuLoadPercent())
@@ -130,48 +136,41 @@ final class FitnessMonitor {
 
   /** Updates {@link #latencyMicros}, and returns whether the node is slow. */
   private boolean measureSlowness(List<Group> ledGroups) {
-    long pathSampleMicros =
+    long pathMicros =
         peers.computeMedianLinkLatencyMicros()
             + (writer.getSyncLatencyNanos() + inputs.pollReadLatencyNanos()) / 1_000;
-    long pathMicros = smoothLatency(pathLatencies, pathSampleMicros);
-    int applyTicks =
-        ledGroups.stream().mapToInt(group -> group.applyDelay.getTickCount()).max().orElse(0);
-    long applyMicros = smoothLatency(applyDelays, applyTicks * tickMicros);
-    latencyMicros = Math.max(pathMicros, applyMicros);
-    reportedLatencyMicros =
-        Math.max(latencyMicros, Math.max(pathSampleMicros, applyTicks * tickMicros));
-    if (!exceedsPeers(pathMicros, applyMicros)) {
-      return false;
-    }
+    long applyMicros =
+        tickMicros
+            * ledGroups.stream().mapToInt(group -> group.applyDelay.getTickCount()).max().orElse(0);
+    long sampleMicros = Math.max(pathMicros, applyMicros);
+    meanLatencyMicros += (sampleMicros - meanLatencyMicros) / MEAN_TICKS;
+    latencyMicros = Math.max(meanLatencyMicros, sampleMicros);
     long maxApplyMicros = peers.haveSpareCpu() ? STALL_MICROS : BUSY_APPLY_STALL_MICROS;
-    // A median outlasts a slowdown of all nodes, and does not end on all of them at once.
-    return fitness == Fitness.FITNESS_SLOW
-        || (exceedsPeers(pathSampleMicros, applyTicks * tickMicros)
-            && (pathMicros >= STALL_MICROS
-                || applyMicros >= maxApplyMicros
-                || peers.canTakeLoad()));
+    return slowness.addSample(
+        computeLimitRatio(pathMicros, applyMicros),
+        pathMicros >= STALL_MICROS || applyMicros >= maxApplyMicros,
+        peers.canTakeLoad());
   }
 
-  private boolean exceedsPeers(long pathMicros, long applyMicros) {
+  private double computeLimitRatio(long pathMicros, long applyMicros) {
     if (!peers.hasReports()) {
-      return Math.max(pathMicros, applyMicros) >= STALL_MICROS;
+      return (double) Math.max(pathMicros, applyMicros) / STALL_MICROS;
     }
     // The peers' apply delays are rounded down to ticks.
-    return pathMicros > computeLimitMicros(peerLatencyMicros)
-        || applyMicros > computeLimitMicros(peerLatencyMicros + tickMicros);
+    return Math.max(
+        (double) pathMicros / computeLimitMicros(peerLatencyMicros),
+        (double) applyMicros / computeLimitMicros(peerLatencyMicros + tickMicros));
   }
 
-  private static long smoothLatency(LatencyWindow window, long sampleMicros) {
-    window.addSample(sampleMicros);
-    return Math.max(window.computeMedianMicros(), sampleMicros >= STALL_MICROS ? sampleMicros : 0);
-  }
-
-  private static long computeLimitMicros(long referenceMicros) {
-    return SLOW_RATIO * referenceMicros + SLOW_MARGIN_MICROS;
-  }
-
-  private boolean isStalled() {
-    return latencyMicros >= STALL_MICROS;
+  private void measureCapacity() {
+    int previousPercent = capacity.getCapacityPercent();
+    long peerMeanMicros = peers.computeMedianMeanLatencyMicros();
+    capacity.addSample(meanLatencyMicros, peerMeanMicros);
+    if (capacity.getCapacityPercent() != previousPercent) {
+      LOG.info(
+          "Node {} now has a capacity of {}%, with a latency of {} ms against {} ms of its median peer",
+          context.nodeId, capacity.getCapacityPercent(), meanLatencyMicros / 1_000, peerMeanMicros / 1_000);
+    }
   }
 
   /** A transfer would wait in the same queue as the leader's heartbeats, so followers must act. */
@@ -182,31 +181,24 @@ final class FitnessMonitor {
             > computeLimitMicros(peers.computeMedianRoundTripMicros());
   }
 
-  /** The recovery time doubles if the node fails as a leader again soon after it has recovered. */
+  /** Only a fault as a leader counts as a relapse. */
   private void extendRecovery(Fitness impairment, boolean leading) {
-    if (leading && tickCount >= recoveryEndTick) {
-      boolean repeated = recoveryEndTick > 0 && tickCount - recoveryEndTick < 4L * recoveryTicks;
-      recoveryTicks =
-          repeated ? Math.min(2 * recoveryTicks, MAX_RECOVERY_TICKS) : MIN_RECOVERY_TICKS;
+    if (leading) {
+      recovery.recordFault(tickCount);
     }
-    int minTicks = impairment == Fitness.FITNESS_DISK_FULL ? DISK_FULL_RECOVERY_TICKS : 0;
-    recoveryEndTick = Math.max(recoveryEndTick, tickCount + Math.max(recoveryTicks, minTicks));
+    recovery.restartPeriod(
+        tickCount, impairment == Fitness.FITNESS_DISK_FULL ? DISK_FULL_RECOVERY_TICKS : 0);
   }
 
   private void transferLeaderships(List<Group> ledGroups) {
+    // Followers lag while they wait for the checkpoints of a stalled leader.
     boolean urgent =
         fitness != Fitness.FITNESS_SLOW
-            || isStalled()
+            || latencyMicros >= STALL_MICROS
             || peers.computeMedianLinkLatencyMicros() > computeLimitMicros(peerLatencyMicros);
+    Fitness leastFitness = urgent ? Fitness.FITNESS_CATCHING_UP : Fitness.FITNESS_FIT;
     for (Group group : ledGroups) {
-      RaftNode leader = Objects.requireNonNull(group.getLeader());
-      // Followers lag while they wait for the checkpoints of a stalled leader.
-      Fitness leastFitness = urgent ? Fitness.FITNESS_CATCHING_UP : Fitness.FITNESS_FIT;
-      if ((urgent || tickCount >= nextTransferTick)
-          && leader.canPropose()
-          && Successors.transferLeadership(leader, peers, leastFitness)) {
-        nextTransferTick = tickCount + TRANSFER_INTERVAL_TICKS;
-      }
+      Successors.transferLeadership(Objects.requireNonNull(group.getLeader()), peers, leastFitness);
     }
   }
 

@@ -129,6 +129,11 @@ public final class ReplicaHost implements ReplicaManager {
     return fitness.getFitness();
   }
 
+  @Override
+  public int getCapacityPercent() {
+    return fitness.getCapacityPercent();
+  }
+
   public HostStatistics getStatistics() {
     return new HostStatistics(
         context.wal.getEndPosition() - context.wal.getStartPosition(),

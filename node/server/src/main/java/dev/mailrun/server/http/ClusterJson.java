@@ -122,6 +122,9 @@ final class ClusterJson {
     Json.writeEnum(json, "state", info.getState(), "NODE_STATE_");
     Json.writeEnum(json, "intent", info.getIntent(), "NODE_INTENT_");
     Json.writeEnum(json, "fitness", node.getFitness(), "FITNESS_");
+    if (node.hasCapacityPercent()) {
+      json.writeNumberField("capacityPercent", node.getCapacityPercent());
+    }
     Json.writeEnum(json, "disk", node.getDiskState(), "DISK_STATE_");
     String diskWait = DiskMonitor.describeWait(node.getDiskState(), info.getName());
     if (!diskWait.isEmpty()) {

@@ -1626,6 +1626,7 @@ components:
         fitness:
           description: Whether the node should lead. In the last four states it gives up its leaderships.
           enum: [unknown, fit, recovering, catching_up, slow, disk_full, no_workers, no_clients]
+        capacityPercent: {type: integer, description: "How much the node should lead, from 0 to 100. Absent if it has not reported one."}
         disk:
           description: Why the node has replicas without a leader that count toward no majority.
           enum: [ok, verifying, unconfirmed, copied, lost]

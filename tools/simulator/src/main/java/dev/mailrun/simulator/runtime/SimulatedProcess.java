@@ -38,6 +38,8 @@ public final class SimulatedProcess implements EventLoop, Network {
   private boolean runningJobs;
   private boolean monotonicClockStopped;
   private long pauseStartNanos;
+  private long taskDurationNanos;
+  private long busyUntilNanos = -1;
 
   SimulatedProcess(Machine machine, Consumer<Throwable> onFailure) {
     this.machine = machine;
@@ -86,7 +88,7 @@ public final class SimulatedProcess implements EventLoop, Network {
     }
     paused = false;
     while (!paused && !deferredTasks.isEmpty()) {
-      runNow(deferredTasks.remove());
+      runUnlessPaused(deferredTasks.remove());
     }
   }
 
@@ -100,7 +102,22 @@ public final class SimulatedProcess implements EventLoop, Network {
     return new BlockingThread(latency);
   }
 
+  /** Makes each task occupy the process's only core for {@code nanos}, while later ones wait. */
+  public void setTaskDurationNanos(long nanos) {
+    taskDurationNanos = nanos;
+  }
+
   void runNow(Runnable task) {
+    long nowNanos = scheduler.getNowNanos();
+    if (taskDurationNanos == 0 && busyUntilNanos < nowNanos) {
+      runUnlessPaused(task);
+    } else {
+      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + taskDurationNanos;
+      scheduler.scheduleAt(busyUntilNanos, () -> runUnlessPaused(task));
+    }
+  }
+
+  private void runUnlessPaused(Runnable task) {
     if (!alive) {
       return;
     }

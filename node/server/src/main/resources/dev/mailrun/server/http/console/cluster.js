@@ -57,7 +57,7 @@ const NODE_COLUMNS = {
   Address: (node) => createName(node.httpAddress),
   Replicas: (node) => formatNumber(node.replicaCount),
   Leads: (node) => formatNumber(node.leaderCount),
-  Fitness: (node) => node.fitness,
+  Fitness: (node) => (node.capacityPercent < 100 ? `${node.fitness}, ${node.capacityPercent}% capacity` : node.fitness),
   'Commands/s led': (node) => formatNumber(node.leaderLoad),
   Size: (node) => formatSize(node.sizeBytes),
 };
