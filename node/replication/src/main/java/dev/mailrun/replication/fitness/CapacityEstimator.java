@@ -29,7 +29,7 @@ public final class CapacityEstimator {
     return capacityPercent;
   }
 
-  /** Adds one tick's mean latencies, of this node and of its median peer. */
+  /** Adds one tick's peak latencies, of this node and of its median peer. */
   public void addSample(long latencyMicros, long peerLatencyMicros) {
     tickCount++;
     long limitMicros = SlownessDetector.computeLimitMicros(peerLatencyMicros);

@@ -6,7 +6,9 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /**
  * Exchanges a {@link FitnessReport} with every batch. The round trips that it measures therefore
@@ -193,18 +195,21 @@ public final class PeerFitness {
     return computeMedian(peer -> peer.report.getLatencyMicros());
   }
 
-  /** A peer of 0.3.0 reports no mean. */
-  public long computeMedianMeanLatencyMicros() {
-    return computeMedian(
-        peer ->
-            peer.report.hasMeanLatencyMicros()
-                ? peer.report.getMeanLatencyMicros()
-                : peer.report.getLatencyMicros());
+  /** Is empty if all peers are silent or of 0.3.0. */
+  public OptionalLong computeMedianPeakLatencyMicros() {
+    return findMedian(
+        peersById.values().stream()
+            .filter(peer -> peer.report.hasPeakLatencyMicros())
+            .mapToLong(peer -> peer.report.getPeakLatencyMicros()));
+  }
+
+  private long computeMedian(ToLongFunction<Peer> getValue) {
+    return findMedian(peersById.values().stream().mapToLong(getValue)).orElse(0);
   }
 
   /** Takes the lower of two middle values, so that one slow peer of two has no effect. */
-  private long computeMedian(ToLongFunction<Peer> getValue) {
-    long[] values = peersById.values().stream().mapToLong(getValue).sorted().toArray();
-    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+  private static OptionalLong findMedian(LongStream values) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? OptionalLong.empty() : OptionalLong.of(sorted[(sorted.length - 1) / 2]);
   }
 }

@@ -35,8 +35,8 @@ final class FitnessMonitor {
   /** A second of backlog is no stall while all nodes are busy, as after a power loss. */
   private static final long BUSY_APPLY_STALL_MICROS = 3_000_000;
 
-  /** The time constant of the mean latency. Unlike a median, a mean includes short stalls. */
-  private static final int MEAN_TICKS = 10;
+  /** The time constant of the mean and of the peak latency. */
+  private static final int DECAY_TICKS = 10;
 
   /** Lets peers report an impairment that all nodes share before any of them acts on it. */
   private static final int CONFIRMATION_TICKS = 3;
@@ -64,6 +64,9 @@ final class FitnessMonitor {
   private FitnessInputs inputs = new FitnessInputs() {};
   private Fitness fitness = Fitness.FITNESS_FIT;
   private long meanLatencyMicros;
+
+  /** Follows the senders' p99, which short stalls set and the mean hides. */
+  private long peakLatencyMicros;
 
   /** The mean or the last sample, if higher, so that peers know of a common slowdown at once. */
   private long latencyMicros;
@@ -111,14 +114,14 @@ final class FitnessMonitor {
     } else {
       setFitness(recovery.isActive(tickCount) ? Fitness.FITNESS_RECOVERING : Fitness.FITNESS_FIT);
     }
-    if (peers.hasReports() && !catchingUp && !inputs.isWarmingUp()) {
-      measureCapacity();
+    if (!catchingUp && !inputs.isWarmingUp()) {
+      peers.computeMedianPeakLatencyMicros().ifPresent(this::measureCapacity);
     }
     peers.setOwnReport(
         FitnessReport.newBuilder()
             .setFitness(fitness.getNumber())
             .setLatencyMicros(latencyMicros)
-.setMeanLatencyMicros(meanLatencyMicros)
+.setPeakLatencyMicros(peakLatencyMicros)
             .setLeaderCount(ledGroups.size())
             .setCold(tickCount < COLD_TICKS)
             .setCpuLoadPercent(inputs.pollCpuLoadPercent())
@@ -143,7 +146,8 @@ final class FitnessMonitor {
         tickMicros
             * ledGroups.stream().mapToInt(group -> group.applyDelay.getTickCount()).max().orElse(0);
     long sampleMicros = Math.max(pathMicros, applyMicros);
-    meanLatencyMicros += (sampleMicros - meanLatencyMicros) / MEAN_TICKS;
+    meanLatencyMicros += (sampleMicros - meanLatencyMicros) / DECAY_TICKS;
+    peakLatencyMicros = Math.max(sampleMicros, peakLatencyMicros - peakLatencyMicros / DECAY_TICKS);
     latencyMicros = Math.max(meanLatencyMicros, sampleMicros);
     long maxApplyMicros = peers.haveSpareCpu() ? STALL_MICROS : BUSY_APPLY_STALL_MICROS;
     return slowness.addSample(
@@ -162,14 +166,13 @@ final class FitnessMonitor {
         (double) applyMicros / computeLimitMicros(peerLatencyMicros + tickMicros));
   }
 
-  private void measureCapacity() {
+  private void measureCapacity(long peerPeakMicros) {
     int previousPercent = capacity.getCapacityPercent();
-    long peerMeanMicros = peers.computeMedianMeanLatencyMicros();
-    capacity.addSample(meanLatencyMicros, peerMeanMicros);
+    capacity.addSample(peakLatencyMicros, peerPeakMicros);
     if (capacity.getCapacityPercent() != previousPercent) {
       LOG.info(
-          "Node {} now has a capacity of {}%, with a latency of {} ms against {} ms of its median peer",
-          context.nodeId, capacity.getCapacityPercent(), meanLatencyMicros / 1_000, peerMeanMicros / 1_000);
+          "Node {} now has a capacity of {}%, with a peak latency of {} ms against {} ms of its median peer",
+          context.nodeId, capacity.getCapacityPercent(), peakLatencyMicros / 1_000, peerPeakMicros / 1_000);
     }
   }
 
