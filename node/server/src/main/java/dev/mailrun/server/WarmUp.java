@@ -68,13 +68,22 @@ public final class WarmUp {
   private final CompletableFuture<Long> completedRunCount = new CompletableFuture<>();
   private final NettyEventLoop loop =
       new NettyEventLoop(THREAD_NAME, completedRunCount::completeExceptionally);
-  private final ExecutorService executor =
-      Executors.newFixedThreadPool(1, Thread.ofPlatform().name(THREAD_NAME).daemon().factory());
+  private final ExecutorService executor;
   private final Network network = new MemoryNetwork();
   private final ArchiveStore store =
       new ArchiveStore(
           new MemoryStateStore(), new MemoryDisk(), ArchiveSettings.DEFAULT, new SecureRandom());
-  private final WarmUpLoad load = new WarmUpLoad();
+  private final WarmUpLoad load = new WarmUpLoad(loop);
+
+  /** {@code executor} runs the temporary node's blocking tasks, and is shut down at the end. */
+  WarmUp(ExecutorService executor) {
+    this.executor = executor;
+  }
+
+  static ExecutorService createExecutor() {
+    return Executors.newFixedThreadPool(
+        1, Thread.ofPlatform().name(THREAD_NAME).daemon().factory());
+  }
 
   /** Returns whether the calling thread belongs to a temporary node. */
   public static boolean isCurrentThread() {
@@ -90,7 +99,7 @@ public final class WarmUp {
     if (hasLoad(node)) {
       node.setWarmingUp(false);
     } else if (member.isReady() || member.getNodeId() == 0) {
-      new WarmUp().runBeside(node, nodeLoop, duration);
+      new WarmUp(createExecutor()).runBeside(node, nodeLoop, duration);
     } else {
       nodeLoop.schedule(POLL_INTERVAL_NANOS, () -> scheduleBeside(node, nodeLoop, duration));
     }

@@ -24,8 +24,10 @@ import dev.mailrun.protocol.WaitEntry;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +40,22 @@ final class WarmUpLoad implements ConnectionHandler {
   private static final int CONCURRENT_RUNS = 32;
   private static final int EVENTS_PER_RUN = 3;
   private static final long WAIT_TIMEOUT_MILLIS = 86_400_000;
+  private static final long PING_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS / 10);
   private static final Payload PAYLOAD =
       Payload.newBuilder()
           .setContentType("application/json")
           .setData(ByteString.copyFromUtf8("1".repeat(200)))
           .build();
 
+  private final EventLoop loop;
   private final Map<Long, Task> tasksByCommitRequestId = new HashMap<>();
   private long lastRequestId;
   private final AtomicLong completedRunCount = new AtomicLong();
+
+  WarmUpLoad(EventLoop loop) {
+    this.loop = loop;
+  }
 
   long getCompletedRunCount() {
     return completedRunCount.get();
@@ -72,6 +81,13 @@ final class WarmUpLoad implements ConnectionHandler {
       startRun(output);
     }
     connection.send(output.build());
+    sendPings(connection);
+  }
+
+  /** On busy cores the node may answer nothing for so long that it would time this worker out. */
+  private void sendPings(Connection connection) {
+    connection.send(ClientFrame.newBuilder().setPing(true).build());
+    loop.schedule(PING_INTERVAL_NANOS, () -> sendPings(connection));
   }
 
   @Override
