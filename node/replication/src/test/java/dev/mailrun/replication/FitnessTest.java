@@ -70,6 +70,20 @@ class FitnessTest {
   }
 
   @Test
+  void latencyThatCrossesTheLimitEveryTwoSecondsDoesNotFlap() {
+    int changeCount = 0;
+    boolean wasSlow = false;
+    for (int round = 0; round < 16; round++) {
+      leader.walDelayMicros = round % 2 == 0 ? 100_000 : 25_000;
+      cluster.tryWrite(Integer.MAX_VALUE / 2, 2_000, cluster::propose);
+      boolean isSlow = leader.host.getFitness() == Fitness.FITNESS_SLOW;
+      changeCount += isSlow == wasSlow ? 0 : 1;
+      wasSlow = isSlow;
+    }
+    assertThat(changeCount).isOne();
+  }
+
+  @Test
   void transferLeavesNoProposalInDoubt() {
     leader.walDelayMicros = 30_000;
     int acknowledgedCount = cluster.acknowledged.size();

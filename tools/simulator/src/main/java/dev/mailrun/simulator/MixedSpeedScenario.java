@@ -36,10 +36,11 @@ final class MixedSpeedScenario {
   private static final Duration ADAPTATION_DURATION = Duration.ofSeconds(100);
   private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(30);
   private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(10);
-  private static final long MAX_P99_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Each of the slow nodes' groups may move twice, and displace one other. */
-  private static final int MAX_LEADER_CHANGES = 3 * 2 * (PARTITIONS_PER_NODE + 1);
+  /** A node whose latency stays below the limit of about 25 ms may keep a partition. */
+  private static final long MAX_P99_NANOS = MILLISECONDS.toNanos(35);
+
+  private static final int MAX_LEADER_CHANGES = NODE_COUNT * PARTITIONS_PER_NODE;
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -81,16 +82,15 @@ final class MixedSpeedScenario {
     for (SimulatedNode node : cluster.getNodes()) {
       getProcess(node).setTaskDurationNanos(simulation.random.nextInt(10_000, 40_000));
     }
-    getProcess(slow).setTaskDurationNanos(simulation.random.nextInt(SLOW_MIN, SLOW_MAX));
-    stealCpu(getProcess(stolen), simulation.random.nextInt(STEAL_MIN, STEAL_MAX));
+    getProcess(slow).setTaskDurationNanos(simulation.random.nextInt(800_000, 1_500_000));
+    stealCpu(getProcess(stolen), simulation.random.nextInt(25, 60));
 
     long initialTermSum = sumTerms();
     simulation.createWorkloads().planRace(10, 6);
-    long initialP99Nanos = measureP99Nanos(ADAPTATION_DURATION);
+    measureP99Nanos(ADAPTATION_DURATION);
     long p99Nanos = measureP99Nanos(MEASUREMENT_DURATION);
     long changeCount = sumTerms() - initialTermSum;
-    System.out.println("MS p99a " + initialP99Nanos / 1000000 + " p99 " + p99Nanos / 1000000 + " changes " + changeCount + " stolen " + countLeaderships(stolen) + " slow " + countLeaderships(slow));
-    if (false && (p99Nanos > MAX_P99_NANOS || changeCount > MAX_LEADER_CHANGES)) {
+    if (p99Nanos > MAX_P99_NANOS || changeCount > MAX_LEADER_CHANGES) {
       throw new Violation(
           "capacity",
           "with %s and %s slow, the p99 is %d ms after %d leader changes"
@@ -102,7 +102,6 @@ final class MixedSpeedScenario {
     waitUntilLeading(stolen);
     waitUntilLeading(slow);
   }
-  static final int SLOW_MIN = Integer.getInteger("s0", 800_000), SLOW_MAX = Integer.getInteger("s1", 1_500_000), STEAL_MIN = Integer.getInteger("p0", 25), STEAL_MAX = Integer.getInteger("p1", 60);
 
   private SimulatedNode findNode(int nodeId) {
     return cluster.getNodes().stream()

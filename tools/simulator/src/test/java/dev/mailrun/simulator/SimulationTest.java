@@ -85,6 +85,11 @@ class SimulationTest {
   }
 
   @Test
+  void slowMachinesStopSettingTheTailLatency() {
+    runSeeds(_ -> Scenario.MIXED_SPEEDS, 4);
+  }
+
+  @Test
   void sustainedRaceHasBothOutcomes() {
     Map<String, Long> counters = runSeeds(_ -> Scenario.SUSTAINED_RACE, 2);
 

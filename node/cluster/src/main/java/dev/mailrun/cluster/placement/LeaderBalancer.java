@@ -11,10 +11,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses preferred leaders, in proportion to the nodes' capacities. That minimizes the sum of their
- * costs: a node's squared weight, divided by its capacity. A heavy node often shares no partition with a light one, so the search
- * is breadth-first for a chain of transfers that lowers the sum. A chain may end
- * where it began, which swaps a large partition for a small one.
+ * Chooses preferred leaders, in proportion to the nodes' capacities. That minimizes the sum of
+ * their costs: a node's squared weight, divided by its capacity. A heavy node often shares no
+ * partition with a light one, so the search is breadth-first for a chain of transfers that lowers
+ * the sum. A chain may end where it began, which swaps a large partition for a small one.
  */
 final class LeaderBalancer {
   private static final int MAX_VISITED_NODES = 48;
@@ -72,8 +72,7 @@ final class LeaderBalancer {
             .toList();
     int budget = layout.getConcurrencyLimit();
     for (PlannedNode node : nodes) {
-      boolean imbalanced =
-          isOverloaded(node) || isUnderloaded(nodes.getLast());
+      boolean imbalanced = isOverloaded(node) || isUnderloaded(nodes.getLast());
       Transfer chain = imbalanced && budget > 0 ? findChain(node) : null;
       for (Transfer transfer = chain; transfer != null; transfer = transfer.previous()) {
         layout.setPreferredLeader(transfer.partition(), transfer.receiver());
@@ -111,10 +110,12 @@ final class LeaderBalancer {
       if (partition.getLeader() != sender || partition.isMoving() || partition.splitting) {
         continue;
       }
-      double cost =
-          incomingCost + computeCost(sender, 0, incomingWeight - partition.weight);
+      double cost = incomingCost + computeCost(sender, 0, incomingWeight - partition.weight);
       for (PlannedNode member : layout.listEligibleLeaders(partition)) {
-        if (member != sender && !member.impaired && partition.isInSync(member) && !visitedNodeIds.contains(member.id)) {
+        if (member != sender
+            && !member.impaired
+            && partition.isInSync(member)
+            && !visitedNodeIds.contains(member.id)) {
           queue.add(new Transfer(incoming, partition, member, cost));
         }
       }

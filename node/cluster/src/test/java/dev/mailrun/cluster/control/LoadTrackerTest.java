@@ -58,7 +58,15 @@ class LoadTrackerTest {
             .collect(Collectors.toMap(id -> id, _ -> GroupReport.getDefaultInstance()));
     var observations =
         new Observations(
-            reports, tracker.indexLoadRatios(), Map.of(), Map.of(), Set.of(), Set.of(), Set.of(), true, 0);
+            reports,
+            tracker.indexLoadRatios(),
+            Map.of(),
+            Map.of(),
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            true,
+            0);
     topology = new Topology(LoadTracker.recordRatios(topology.getMap(), topology, observations));
 
     tracker = new LoadTracker();

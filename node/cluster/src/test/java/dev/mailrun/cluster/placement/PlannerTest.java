@@ -6,6 +6,7 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.Slots;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -71,6 +72,43 @@ class PlannerTest {
       cluster.drawLoadNoise(random);
       assertThat(cluster.planRound()).isEqualTo(cluster.map);
     }
+  }
+
+  @Property
+  void leadershipFollowsCapacityAndReturns(@ForAll @IntRange(min = 1, max = 48) int nodeId) {
+    var cluster = new ClusterModel(48, 3, 3);
+    List<Long> leaderCounts = new ArrayList<>();
+
+    for (int capacityPercent : List.of(50, 25, 0, 100)) {
+      cluster.capacityPercentsByNodeId.put(nodeId, capacityPercent);
+      cluster.runUntilIdle();
+      leaderCounts.add(cluster.countLeaderships(nodeId));
+      assertThat(cluster.listServingNodeIds()).allMatch(id -> cluster.countLeaderships(id) <= 5);
+    }
+
+    assertThat(leaderCounts).containsExactly(2L, 1L, 0L, 4L);
+    assertThat(cluster.moveCount).isZero();
+  }
+
+  @Example
+  void nodesWithoutCapacityShareTheirLeadershipsEvenly() {
+    var cluster = new ClusterModel(3, 1, 3);
+    cluster.listServingNodeIds().forEach(id -> cluster.capacityPercentsByNodeId.put(id, 0));
+
+    assertThat(cluster.planRound()).isEqualTo(cluster.map);
+  }
+
+  @Example
+  void anUnfitNodeReceivesNoLeadership() {
+    var cluster = new ClusterModel(3, 1, 3);
+    cluster.capacityPercentsByNodeId.put(1, 0);
+    cluster.impairedNodeIds.add(2);
+
+    cluster.runUntilIdle();
+
+    assertThat(cluster.listServingNodeIds())
+        .map(cluster::countLeaderships)
+        .containsExactly(0L, 4L, 8L);
   }
 
   @Example

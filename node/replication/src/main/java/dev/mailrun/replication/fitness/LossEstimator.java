@@ -5,7 +5,9 @@ package dev.mailrun.replication.fitness;
  * a retransmission timeout, so it sets the senders' p99 and no median of round trips shows it.
  */
 final class LossEstimator {
-  /** At 1%, retransmissions reach the p99, and the penalty the margin of {@link SlownessDetector}. */
+  /**
+   * At 1%, retransmissions reach the p99, and the penalty the margin of {@link SlownessDetector}.
+   */
   private static final double PENALTY_MICROS_PER_PERCENT = 20_000;
 
   private static final double DECAY_PER_TICK = 0.9;

@@ -210,6 +210,8 @@ public final class PeerFitness {
   /** Takes the lower of two middle values, so that one slow peer of two has no effect. */
   private static OptionalLong findMedian(LongStream values) {
     long[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? OptionalLong.empty() : OptionalLong.of(sorted[(sorted.length - 1) / 2]);
+    return sorted.length == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(sorted[(sorted.length - 1) / 2]);
   }
 }

@@ -59,7 +59,8 @@ final class FitnessMonitor {
   private final long tickMicros;
   private final SlownessDetector slowness = new SlownessDetector();
   private final CapacityEstimator capacity = new CapacityEstimator();
-  private final RelapseBackoff recovery = new RelapseBackoff(MIN_RECOVERY_TICKS, MAX_RECOVERY_TICKS);
+  private final RelapseBackoff recovery =
+      new RelapseBackoff(MIN_RECOVERY_TICKS, MAX_RECOVERY_TICKS);
 
   private FitnessInputs inputs = new FitnessInputs() {};
   private Fitness fitness = Fitness.FITNESS_FIT;
@@ -121,7 +122,7 @@ final class FitnessMonitor {
         FitnessReport.newBuilder()
             .setFitness(fitness.getNumber())
             .setLatencyMicros(latencyMicros)
-.setPeakLatencyMicros(peakLatencyMicros)
+            .setPeakLatencyMicros(peakLatencyMicros)
             .setLeaderCount(ledGroups.size())
             .setCold(tickCount < COLD_TICKS)
             .setCpuLoadPercent(inputs.pollCpuLoadPercent())
@@ -172,7 +173,10 @@ final class FitnessMonitor {
     if (capacity.getCapacityPercent() != previousPercent) {
       LOG.info(
           "Node {} now has a capacity of {}%, with a peak latency of {} ms against {} ms of its median peer",
-          context.nodeId, capacity.getCapacityPercent(), peakLatencyMicros / 1_000, peerPeakMicros / 1_000);
+          context.nodeId,
+          capacity.getCapacityPercent(),
+          peakLatencyMicros / 1_000,
+          peerPeakMicros / 1_000);
     }
   }
 
