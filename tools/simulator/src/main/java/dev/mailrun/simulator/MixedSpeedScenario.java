@@ -57,6 +57,7 @@ final class MixedSpeedScenario {
         0,
         random.nextBoolean() ? 3 : 0,
         List.of(),
+        List.of(),
         3,
         PARTITIONS_PER_NODE * NODE_COUNT,
         2,
