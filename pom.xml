@@ -27,6 +27,7 @@
     <module>node/server</module>
     <module>clients/sdk</module>
     <module>clients/testkit</module>
+    <module>clients/observability</module>
     <module>tools/examples</module>
     <module>tools/bench</module>
     <module>tools/simulator</module>
@@ -44,6 +45,8 @@
     <jackson.version>2.23.0</jackson.version>
     <kotlin.version>2.4.21</kotlin.version>
     <jspecify.version>1.0.0</jspecify.version>
+    <micrometer.version>1.18.0</micrometer.version>
+    <opentelemetry.version>1.68.0</opentelemetry.version>
     <slf4j.version>2.0.20</slf4j.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.mailrun -XepOpt:NullAway:TreatGeneratedAsUnannotated=true</errorprone.options>
@@ -116,7 +119,7 @@
       <dependency>
         <groupId>io.micrometer</groupId>
         <artifactId>micrometer-registry-prometheus</artifactId>
-        <version>1.18.0</version>
+        <version>${micrometer.version}</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -2,6 +2,7 @@ package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
@@ -34,6 +35,14 @@ final class Commands {
         .setName(key.name())
         .setReferenceId(referenceId.value())
         .setPayload(Payloads.encodeUnchanged(codec, payload, key.type().getType()));
+  }
+
+  static Map<String, String> requireValidHeaders(Map<String, String> headers) {
+    String violation = headers.isEmpty() ? null : HeaderMaps.findViolation(headers);
+    if (violation != null) {
+      throw new IllegalArgumentException(violation);
+    }
+    return headers;
   }
 
   static Command createKeySend(String key, SendEvent.Builder send, IfUnclaimed ifUnclaimed) {

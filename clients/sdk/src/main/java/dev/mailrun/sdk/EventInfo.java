@@ -1,8 +1,10 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.MailboxEvent;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -11,6 +13,7 @@ import java.util.Optional;
  * @param payload empty in listings, and once the history retention has removed it
  * @param deadLetter present if the state is {@link State#DEAD_LETTER}
  * @param key present if the event was sent to a key
+ * @param headers empty unless {@code payload} is present
  */
 public record EventInfo(
     long sequence,
@@ -20,7 +23,8 @@ public record EventInfo(
     State state,
     Optional<EncodedValue> payload,
     Optional<DeadLetterStatus> deadLetter,
-    Optional<String> key) {
+    Optional<String> key,
+    Map<String, String> headers) {
 
   /** Describes an event that was sent by run ID. */
   public EventInfo(
@@ -31,7 +35,16 @@ public record EventInfo(
       State state,
       Optional<EncodedValue> payload,
       Optional<DeadLetterStatus> deadLetter) {
-    this(sequence, name, referenceId, acceptedAt, state, payload, deadLetter, Optional.empty());
+    this(
+        sequence,
+        name,
+        referenceId,
+        acceptedAt,
+        state,
+        payload,
+        deadLetter,
+        Optional.empty(),
+        Map.of());
   }
 
   /** What has happened to an event. */
@@ -61,7 +74,8 @@ public record EventInfo(
         state,
         EncodedValue.fromProto(event.hasPayload(), event.getPayload()),
         DeadLetterStatus.fromProto(event),
-        Optional.of(event.getKey()).filter(key -> !key.isEmpty()));
+        Optional.of(event.getKey()).filter(key -> !key.isEmpty()),
+        HeaderMaps.getHeaders(event.getPayload()));
   }
 
   static List<EventInfo> fromProtos(List<MailboxEvent> events) {

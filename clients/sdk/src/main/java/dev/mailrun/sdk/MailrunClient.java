@@ -9,6 +9,7 @@ import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.ResumeRun;
@@ -16,6 +17,7 @@ import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,7 @@ public final class MailrunClient implements AutoCloseable {
   private final Executor callbackExecutor;
   private final PayloadCodec codec;
   private final boolean failsOnUnknownConflict;
+  private final Supplier<Map<String, String>> headerSource;
 
   private MailrunClient(Builder builder, RequestSession session) {
     this.session = session;
@@ -62,11 +66,37 @@ public final class MailrunClient implements AutoCloseable {
     callbackExecutor = builder.callbackExecutor;
     codec = builder.codec;
     failsOnUnknownConflict = builder.failsOnUnknownConflict;
+    headerSource = builder.headerSource;
+  }
+
+  private MailrunClient(MailrunClient original, Supplier<Map<String, String>> headerSource) {
+    session = original.session;
+    reader = original.reader;
+    timeoutNanos = original.timeoutNanos;
+    callbackExecutor = original.callbackExecutor;
+    codec = original.codec;
+    failsOnUnknownConflict = original.failsOnUnknownConflict;
+    this.headerSource = headerSource;
   }
 
   /** Starts to configure a client of the cluster that {@code connection} names. */
   public static Builder builder(ConnectionOptions connection) {
     return new Builder(connection);
+  }
+
+  /**
+   * Returns a view of this client whose events and starts also carry {@code headers}: up to 16, of
+   * 1 KiB in all. A view is cheap and need not be closed. Closing it closes this client.
+   */
+  public MailrunClient withHeaders(Map<String, String> headers) {
+    Map<String, String> added = Commands.requireValidHeaders(new LinkedHashMap<>(headers));
+    return new MailrunClient(
+        this,
+        () -> {
+          Map<String, String> all = new LinkedHashMap<>(headerSource.get());
+          all.putAll(added);
+          return all;
+        });
   }
 
   /** Starts a run of {@code workflow}, unless a run with this ID exists. */
@@ -428,9 +458,15 @@ public final class MailrunClient implements AutoCloseable {
     Commands.requireOk(result.getCode(), result.getMessage());
   }
 
+  private Command addHeaders(Command command) {
+    return command.hasSend() || command.hasStart()
+        ? HeaderMaps.addToCommand(command, Commands.requireValidHeaders(headerSource.get()))
+        : command;
+  }
+
   private CommandResult execute(Command command) {
     try {
-      return session.await(callback -> session.submit(command, timeoutNanos, callback));
+      return session.await(callback -> session.submit(addHeaders(command), timeoutNanos, callback));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return Results.create(ResultCode.RESULT_CODE_UNKNOWN, "The thread was interrupted");
@@ -442,7 +478,7 @@ public final class MailrunClient implements AutoCloseable {
     var future = new CompletableFuture<T>();
     ClassLoader callerLoader = Thread.currentThread().getContextClassLoader();
     session.submit(
-        command,
+        addHeaders(command),
         timeoutNanos,
         result -> runCallback(callerLoader, () -> completeFuture(future, interpreter, result)));
     return future;
@@ -486,6 +522,7 @@ public final class MailrunClient implements AutoCloseable {
     private Executor callbackExecutor = Thread::startVirtualThread;
     private PayloadCodec codec = JacksonCodec.DEFAULT;
     private boolean failsOnUnknownConflict;
+    private Supplier<Map<String, String>> headerSource = Map::of;
 
     private Builder(ConnectionOptions connection) {
       this.connection = connection;
@@ -526,6 +563,14 @@ public final class MailrunClient implements AutoCloseable {
      */
     public Builder failOnUnknownConflict() {
       failsOnUnknownConflict = true;
+      return this;
+    }
+
+    /**
+     * Sets the source of the headers of every event and start. It is called on the sender's thread.
+     */
+    public Builder headers(Supplier<Map<String, String>> headerSource) {
+      this.headerSource = headerSource;
       return this;
     }
 

@@ -1,6 +1,8 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.LabelTexts;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.RunDescription;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Optional;
  * @param loops up to 8 loops that are not inside a finished scope or iteration, in history order
  * @param eventCount the number of accepted events, which is also the highest sequence
  * @param noWorker the run is open, and no worker has hosted its workflow for a few seconds
+ * @param headers those of the start. They are present whenever the input would be
  */
 public record RunInfo(
     String runId,
@@ -36,7 +39,8 @@ public record RunInfo(
     long deadLetterCount,
     Map<String, String> labels,
     Optional<RetryingStepInfo> retryingStep,
-    boolean noWorker) {
+    boolean noWorker,
+    Map<String, String> headers) {
 
   static RunInfo fromProto(RunDescription run) {
     return new RunInfo(
@@ -46,7 +50,7 @@ public record RunInfo(
         run.getCancelRequested(),
         Instant.ofEpochMilli(run.getStartedAt()),
         toOptionalInstant(run.getClosedAt()),
-        EncodedValue.fromProto(run.hasInput(), run.getInput()),
+        EncodedValue.fromProto(hasInput(run), run.getInput()),
         EncodedValue.fromProto(run.hasResult(), run.getResult(), run.getCodec().getVersion()),
         FailureInfo.fromProto(run.hasFailure(), run.getFailure()),
         run.hasOpenWait()
@@ -63,7 +67,15 @@ public record RunInfo(
         run.hasRetryingStep()
             ? Optional.of(RetryingStepInfo.fromProto(run.getRetryingStep()))
             : Optional.empty(),
-        run.getNoWorker());
+        run.getNoWorker(),
+        HeaderMaps.getHeaders(run.getInput()));
+  }
+
+  /** A start with headers and no input has an empty payload that only carries them. */
+  private static boolean hasInput(RunDescription run) {
+    Payload input = run.getInput();
+    return run.hasInput()
+        && !(input.hasHeaders() && input.getData().isEmpty() && input.getContentType().isEmpty());
   }
 
   static Optional<Instant> toOptionalInstant(long epochMillis) {

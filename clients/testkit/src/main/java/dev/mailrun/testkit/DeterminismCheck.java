@@ -51,7 +51,12 @@ record DeterminismCheck(WorkflowDefinition<?> workflow, HandlerEnvironment envir
     CallTrace actual = expected.createReplayTrace();
     Decision decision =
         InlineExecution.runHandler(
-            actual.instrumentWorkflow(workflow), environment, task, history, true, false);
+            actual.instrumentWorkflow(workflow),
+            environment.withInterceptors(List.of()),
+            task,
+            history,
+            true,
+            false);
     compareCalls(expected.getCalls(skipsNewScopes), actual.getCalls(skipsNewScopes));
     for (Command command : decision.commands()) {
       if (command.hasFailTask() && !actual.isStopped()) {

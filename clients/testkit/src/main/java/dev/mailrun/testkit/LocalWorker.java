@@ -9,6 +9,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.interceptor.WorkerInterceptor;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
@@ -17,13 +18,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** Executes tasks on the calling thread, and replays the handler from the top after each commit. */
 final class LocalWorker {
   static final int MAX_EXECUTIONS_PER_INSTANT = 5_000;
 
   private final LocalPartition partition;
-  private final HandlerEnvironment environment;
+  private HandlerEnvironment environment;
   private final Map<String, WorkflowDefinition<?>> workflows = new HashMap<>();
   private final Map<String, Integer> executionCounts = new HashMap<>();
   private boolean paused;
@@ -38,6 +40,12 @@ final class LocalWorker {
 
   void register(WorkflowDefinition<?> workflow) {
     workflows.put(workflow.name(), workflow);
+  }
+
+  void addInterceptor(WorkerInterceptor interceptor) {
+    environment =
+        environment.withInterceptors(
+            Stream.concat(environment.interceptors().stream(), Stream.of(interceptor)).toList());
   }
 
   void setPaused(boolean paused) {

@@ -6,6 +6,7 @@ import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.RunFilter;
 import dev.mailrun.sdk.RunState;
+import dev.mailrun.sdk.interceptor.WorkerInterceptor;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
 import java.time.Instant;
@@ -92,6 +93,12 @@ public final class TestEnvironment {
    */
   public TestEnvironment allowTaskFailures() {
     node.execute(worker::allowTaskFailures);
+    return this;
+  }
+
+  /** Adds an interceptor of all handlers and steps, as {@code Worker.Builder.interceptor} does. */
+  public TestEnvironment addInterceptor(WorkerInterceptor interceptor) {
+    node.execute(() -> worker.addInterceptor(interceptor));
     return this;
   }
 

@@ -40,6 +40,10 @@ final class ReplyScenario {
   private static final EventKey<String> QUESTION = EventKey.of("question", String.class);
   private static final List<String> RUN_IDS = RunSendScenario.createRunIds("desk-", 3);
   private static final int REQUEST_COUNT = 72;
+
+  /** A reply repeats this header, so the check of replies also finds a lost or wrong header. */
+  private static final String REQUEST_HEADER = "request";
+
   private static final Duration HISTORY_RETENTION = Duration.ofSeconds(40);
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration QUERY_TIMEOUT = Duration.ofMillis(2L * Limits.MAX_WAIT_MILLIS);
@@ -116,7 +120,10 @@ final class ReplyScenario {
       }
       if (!isIgnored(request)) {
         question.reply(
-            request + ":" + context.randomUuid() + " ".repeat(request % 5 == 0 ? 5_000 : 0));
+            question.headers().get(REQUEST_HEADER)
+                + ":"
+                + context.randomUuid()
+                + " ".repeat(request % 5 == 0 ? 5_000 : 0));
         question.reply("a second reply");
       }
     }
@@ -135,7 +142,9 @@ final class ReplyScenario {
         .setReferenceId("request-" + request)
         .setAwaitsReply(true)
         .getPayloadBuilder()
-        .setData(ByteString.copyFromUtf8("\"" + request + "\""));
+        .setData(ByteString.copyFromUtf8("\"" + request + "\""))
+        .getHeadersBuilder()
+        .putValues(REQUEST_HEADER, String.valueOf(request));
     waitingRequests.add(request);
     scheduler.schedule(
         delay,

@@ -44,6 +44,7 @@ public final class DescribeCommand extends ClientCommand {
         .add("Events", DescribeCommand::formatEventCounts)
         .add("Keys", DescribeCommand::formatKeys)
         .add("Input", run -> formatJson(run, "input"))
+        .add("Headers", run -> formatJson(run, "headers"))
         .add("Status value", run -> formatJson(run, "statusValue"))
         .add("Loops", DescribeCommand::formatLoops)
         .add("Result", run -> formatJson(run, "result"))

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,6 +56,12 @@ public final class SendCommand extends ClientCommand {
       description = "Wait up to this long, at most 5m, for the handler's reply.")
   private @Nullable Duration replyWait;
 
+  @Option(
+      names = "--header",
+      paramLabel = "NAME:VALUE",
+      description = "A header of the event. It may be repeated.")
+  private List<String> headers = new ArrayList<>();
+
   @Option(names = "--key", description = "Send to the holder or the subscribers of a key.")
   private boolean isKey;
 
@@ -76,6 +84,9 @@ public final class SendCommand extends ClientCommand {
             .withWait("replyWaitMs", replyWait)
             .withParameter("buffer", buffer ? "true" : null)
             .withBody(contentType, payload);
+    for (String header : headers) {
+      request = request.withParameter("header", header);
+    }
     try {
       return ((ObjectNode) client.call(request)).put("referenceId", referenceId);
     } catch (ApiException e) {

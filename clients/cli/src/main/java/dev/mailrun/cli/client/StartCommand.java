@@ -37,6 +37,12 @@ public final class StartCommand extends ClientCommand {
       description = "A label of the run. It may be repeated.")
   private List<String> labels = new ArrayList<>();
 
+  @Option(
+      names = "--header",
+      paramLabel = "NAME:VALUE",
+      description = "A header of the start. It may be repeated.")
+  private List<String> headers = new ArrayList<>();
+
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     byte[] payload = PayloadSource.readPayload(input, file);
@@ -46,16 +52,17 @@ public final class StartCommand extends ClientCommand {
         ApiClient.createObject()
             .put("workflow", workflow)
             .putRawValue("input", new RawValue(source));
-    labels.forEach(label -> addLabel(body.withObjectProperty("labels"), label));
+    labels.forEach(label -> addPair(body.withObjectProperty("labels"), "--label", label));
+    headers.forEach(header -> addPair(body.withObjectProperty("headers"), "--header", header));
     return client.call(ApiRequest.of("PUT", "v1", "runs", runId).withJson(body));
   }
 
-  private static void addLabel(ObjectNode valuesByName, String label) {
-    if (label.indexOf(LabelTexts.SEPARATOR) < 0 || valuesByName.has(LabelTexts.getName(label))) {
+  private static void addPair(ObjectNode valuesByName, String option, String pair) {
+    if (pair.indexOf(LabelTexts.SEPARATOR) < 0 || valuesByName.has(LabelTexts.getName(pair))) {
       throw new IllegalArgumentException(
-          "--label is \"" + label + "\"; expected NAME:VALUE, and each name only once");
+          option + " is \"" + pair + "\"; expected NAME:VALUE, and each name only once");
     }
-    valuesByName.put(LabelTexts.getName(label), LabelTexts.getValue(label));
+    valuesByName.put(LabelTexts.getName(pair), LabelTexts.getValue(pair));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.worker;
 
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.Names;
+import dev.mailrun.sdk.interceptor.WorkerInterceptor;
 import dev.mailrun.sdk.internal.client.ClientTls;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
@@ -48,7 +49,8 @@ public final class Worker implements AutoCloseable {
         new WorkerCore(
             loop,
             new NettyNetwork(loop, ClientTls.createContext(builder.connection.caFile()), null),
-            HandlerEnvironment.createThreaded(stepPool.createQueue()),
+            HandlerEnvironment.createThreaded(stepPool.createQueue())
+                .withInterceptors(builder.interceptors),
             new HandlerThreadPool("mailrun-handler", loader)::createQueue,
             stepPool::createQueue,
             settings,
@@ -107,6 +109,7 @@ public final class Worker implements AutoCloseable {
   public static final class Builder {
     private final ConnectionOptions connection;
     private final List<WorkflowDefinition<?>> workflows = new ArrayList<>();
+    private final List<WorkerInterceptor> interceptors = new ArrayList<>();
     private String workerId =
         "pid-%d-%08x".formatted(ProcessHandle.current().pid(), new SecureRandom().nextInt());
     private @Nullable String buildId;
@@ -131,6 +134,12 @@ public final class Worker implements AutoCloseable {
     /** Adds each of {@code definitions}. */
     public Builder registerAll(List<? extends WorkflowDefinition<?>> definitions) {
       definitions.forEach(this::register);
+      return this;
+    }
+
+    /** Adds an interceptor of all handlers and steps. The first one added is the outermost. */
+    public Builder interceptor(WorkerInterceptor interceptor) {
+      interceptors.add(interceptor);
       return this;
     }
 

@@ -5,6 +5,7 @@ import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.TypeToken;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ public non-sealed interface Received<T> extends WaitOutcome<T> {
   /** Returns the key to which the event was sent, or nothing if it was sent by run ID. */
   default Optional<String> key() {
     return Optional.empty();
+  }
+
+  /** Returns the headers of the send that was accepted. */
+  default Map<String, String> headers() {
+    return Map.of();
   }
 
   /** Returns the cluster time at which the send was accepted. */

@@ -6,6 +6,7 @@ import dev.mailrun.sdk.TypeToken;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +29,9 @@ import org.slf4j.Logger;
 public interface WorkflowContext {
   /** Returns the ID of this run. */
   String runId();
+
+  /** Returns the headers of the run's start. They outlive {@link #continueAsNew}. */
+  Map<String, String> headers();
 
   /** Returns the cluster time at which the run started. */
   Instant startedAt();

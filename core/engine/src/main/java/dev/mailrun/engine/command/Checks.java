@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.HeaderMaps;
+import dev.mailrun.protocol.Headers;
 import dev.mailrun.protocol.KeyOperation;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
@@ -105,6 +107,9 @@ public final class Checks {
 
   public static void checkPayload(String field, Payload payload) {
     checkSize(field, payload.getData().size(), Limits.MAX_PAYLOAD_BYTES);
+    if (payload.hasHeaders()) {
+      checkHeaders(payload.getHeaders());
+    }
     String contentType = payload.getContentType();
     checkText("contentType", contentType, Limits.MAX_NAME_BYTES);
     for (int index = 0; index < contentType.length(); index++) {
@@ -112,6 +117,14 @@ public final class Checks {
       check(
           (character >= ' ' && character <= '~') || character == '\t',
           "contentType must be printable ASCII");
+    }
+  }
+
+  public static void checkHeaders(Headers headers) {
+    check(headers.getUnknownFields().isEmpty(), "headers has an unknown field");
+    String violation = HeaderMaps.findViolation(headers.getValuesMap());
+    if (violation != null) {
+      throw createInvalid(violation);
     }
   }
 

@@ -6,6 +6,8 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HeaderMaps;
+import dev.mailrun.protocol.Headers;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import java.util.List;
@@ -24,11 +26,20 @@ public final class FieldVersions {
   private static final FieldDescriptor CODEC_MARK =
       Payload.getDescriptor().findFieldByNumber(Payload.CODEC_UNKNOWN_FIELD_NUMBER);
 
+  private static final FieldDescriptor HEADERS =
+      Payload.getDescriptor().findFieldByNumber(Payload.HEADERS_FIELD_NUMBER);
+
   private FieldVersions() {}
 
   /** A partition has a version below any result only briefly, after a full-stop upgrade. */
   public static int getFirstVersion(Command command) {
     return hasVersion4Number(command) ? 4 : Limits.MIN_SUPPORTED_VERSION;
+  }
+
+  /** Proxies and agents add a trace context by themselves, so it must not cause a refusal. */
+  private static boolean mayBeIgnored(FieldDescriptor field, Object value) {
+    return field.equals(CODEC_MARK)
+        || (field.equals(HEADERS) && HeaderMaps.hasOnlyTraceContext((Headers) value));
   }
 
   private static boolean hasVersion4Number(Object value) {
@@ -41,7 +52,7 @@ public final class FieldVersions {
                   .anyMatch(
                       field ->
                           (field.getKey().getNumber() >= FIRST_VERSION_4_NUMBER
-                                  && !field.getKey().equals(CODEC_MARK))
+                                  && !mayBeIgnored(field.getKey(), field.getValue()))
                               || hasVersion4Number(field.getValue()));
       default -> false;
     };

@@ -298,6 +298,7 @@ public final class History {
               .getMarkerBuilder()
               .getScopeBuilder()
               .clearValue()
+              .clearEventHeaders()
               .clearClaimedOutcomes()
               .clearUnclaimedOutcomes();
         }

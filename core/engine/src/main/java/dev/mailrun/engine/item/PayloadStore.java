@@ -68,6 +68,10 @@ public final class PayloadStore {
       record.setMinWorkerProtocolVersion(
           Math.max(record.getMinWorkerProtocolVersion(), CodecMarks.FIRST_VERSION));
     }
+    // Version 3 ignores headers, as a replica of 0.3.0 does.
+    if (storesCodecMarks && payload.hasHeaders()) {
+      stored.setHeaders(payload.getHeaders());
+    }
     if (fitsInline(data.size())
         || (hasListSpace && fitsInList(data.size()))
         || reserveLargeInlineBytes(data.size())) {
@@ -78,7 +82,11 @@ public final class PayloadStore {
 
   public Payload load(StoredPayload stored) {
     long externalId = stored.getExternalId();
-    return Payload.newBuilder()
+    Payload.Builder payload = Payload.newBuilder();
+    if (stored.hasHeaders()) {
+      payload.setHeaders(stored.getHeaders());
+    }
+    return payload
         .setData(externalId == 0 ? stored.getData() : loadExternal(externalId))
         .setContentType(stored.getBinary() ? BINARY_CONTENT_TYPE : stored.getContentType())
         .setCodecUnknown(stored.getCodecUnknown())
@@ -124,7 +132,8 @@ public final class PayloadStore {
 
   /** Returns what {@link #compareData} needs of {@code stored}. */
   public StoredPayload toDigest(StoredPayload stored) {
-    StoredPayload.Builder digest = StoredPayload.newBuilder().setPurged(true);
+    StoredPayload.Builder digest =
+        StoredPayload.newBuilder().setPurged(true).setHeaderBytes(getHeaderBytes(stored));
     return isInline(stored)
         ? setDigest(digest, stored.getData()).build()
         : digest
@@ -218,6 +227,11 @@ public final class PayloadStore {
 
   public static int getSize(StoredPayload stored) {
     return isInline(stored) ? stored.getData().size() : stored.getSize();
+  }
+
+  /** Returns the size of the headers that {@code stored} has or had. */
+  public static int getHeaderBytes(StoredPayload stored) {
+    return stored.hasHeaders() ? stored.getHeaders().getSerializedSize() : stored.getHeaderBytes();
   }
 
   private static boolean isInline(StoredPayload stored) {

@@ -167,6 +167,9 @@ public final class Lifecycle {
     discardHistory(run, context);
     run.payloads.beginCodecMarks(run.mailbox.getEventCount());
     Payload nextInput = CodecMarks.markIf(CodecMarks.hasEarlierWriter(run.record), input);
+    if (run.record.getInput().hasHeaders()) {
+      nextInput = nextInput.toBuilder().setHeaders(run.record.getInput().getHeaders()).build();
+    }
     run.record
         .clearCodec()
         .setGeneration(run.record.getGeneration() + 1)

@@ -67,12 +67,16 @@ public final class Mailbox {
 
   public static long computeQuotaBytes(SendEvent send) {
     return computeQuotaBytes(
-        send.getName(), send.getReferenceId(), send.getPayload().getData().size());
+        send.getName(),
+        send.getReferenceId(),
+        send.getPayload().getData().size() + send.getPayload().getHeaders().getSerializedSize());
   }
 
   public static long computeQuotaBytes(StoredEventOrBuilder event) {
     return computeQuotaBytes(
-        event.getName(), event.getReferenceId(), PayloadStore.getSize(event.getPayload()));
+        event.getName(),
+        event.getReferenceId(),
+        PayloadStore.getSize(event.getPayload()) + PayloadStore.getHeaderBytes(event.getPayload()));
   }
 
   private static long computeQuotaBytes(String name, String referenceId, int payloadSize) {

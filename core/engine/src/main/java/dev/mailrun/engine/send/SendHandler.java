@@ -93,7 +93,8 @@ public final class SendHandler extends RunCommandHandler {
   }
 
   @Override
-  protected Outcome applyToRun(Run run, Command command, LogContext context) {
+  protected Outcome applyToRun(Run run, Command logged, LogContext context) {
+    Command command = removeIgnoredHeaders(logged, context);
     SendEvent send = command.getSend();
     if (isSendToKeyRecord(command)) {
       return KeySends.applyToKey(run, command, context);
@@ -116,7 +117,8 @@ public final class SendHandler extends RunCommandHandler {
   }
 
   @Override
-  protected Outcome applyToAbsentRun(CommandTarget partition, RunHandle handle, Command command) {
+  protected Outcome applyToAbsentRun(CommandTarget partition, RunHandle handle, Command logged) {
+    Command command = removeIgnoredHeaders(logged, partition.getContext());
     SendEvent send = command.getSend();
     if (isSendToKeyRecord(command)) {
       return KeySends.applyToAbsentKey(partition, handle, command);
@@ -141,6 +143,16 @@ public final class SendHandler extends RunCommandHandler {
           }
           return Sends.applySend(run, command, true, context);
         });
+  }
+
+  /** Version 3 stores no headers, so they must not count in its quota either. */
+  private static Command removeIgnoredHeaders(Command command, LogContext context) {
+    if (!command.getSend().getPayload().hasHeaders() || context.rules().storesCodecMarks()) {
+      return command;
+    }
+    Command.Builder changed = command.toBuilder();
+    changed.getSendBuilder().getPayloadBuilder().clearHeaders();
+    return changed.build();
   }
 
   private static boolean isSendToKeyRecord(Command command) {

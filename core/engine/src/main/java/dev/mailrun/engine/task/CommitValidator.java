@@ -95,6 +95,9 @@ final class CommitValidator {
 
   private static void checkScope(ScopeRecord scope, int position) {
     checkPayload("The value of the scope", scope.getValue());
+    if (scope.hasEventHeaders()) {
+      Checks.checkHeaders(scope.getEventHeaders());
+    }
     check(
         scope.getStartPosition() >= 0
             && scope.getStartPosition() <= scope.getSkipFrom()

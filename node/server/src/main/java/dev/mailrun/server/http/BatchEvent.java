@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
@@ -12,6 +13,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class BatchEvent {
   private String referenceId = "";
   private boolean generated;
   private ByteString payload = NULL_PAYLOAD;
+  private Map<String, String> headers = Map.of();
   private int seenFieldMask;
   private @Nullable Problem problem;
 
@@ -73,7 +76,7 @@ final class BatchEvent {
       case "name" -> name = readName(parser, field);
       case "referenceId" -> referenceId = readName(parser, field);
       case "payload" -> payload = readPayload(parser, body);
-      default -> checkHeaders(parser);
+      default -> headers = EventHeaders.readObject(parser);
     }
   }
 
@@ -96,21 +99,6 @@ final class BatchEvent {
               .formatted(byteCount, Limits.MAX_PAYLOAD_BYTES));
     }
     return ByteString.copyFrom(body, start, byteCount);
-  }
-
-  private static void checkHeaders(JsonParser parser) throws IOException {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
-      throw Problem.invalidArgument("The field \"headers\" must be an object");
-    }
-    boolean isEmpty = true;
-    while (parser.nextToken() == JsonToken.FIELD_NAME) {
-      isEmpty = false;
-      parser.nextToken();
-      parser.skipChildren();
-    }
-    if (!isEmpty) {
-      throw Problem.invalidArgument("Events cannot carry headers; the field must be empty");
-    }
   }
 
   private void completeFields() {
@@ -138,12 +126,15 @@ final class BatchEvent {
   }
 
   /** {@code buffer} applies only to an event with a key. */
-  Command createSend(boolean buffer) {
+  Command createSend(boolean buffer, Exchange exchange) {
     SendEvent.Builder send =
         SendEvent.newBuilder()
             .setName(name)
             .setReferenceId(referenceId)
-            .setPayload(Payload.newBuilder().setData(payload));
+            .setPayload(
+                HeaderMaps.addToPayload(
+                    Payload.newBuilder().setData(payload).build(),
+                    EventHeaders.addTraceContext(headers, exchange)));
     return key.isEmpty()
         ? Command.newBuilder().setRunId(runId).setSend(send).build()
         : Keys.createSend(key, send, buffer);

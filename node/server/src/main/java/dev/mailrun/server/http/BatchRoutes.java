@@ -62,7 +62,7 @@ final class BatchRoutes {
     List<Command> sends = new ArrayList<>(events.size());
     for (BatchEvent event : events) {
       if (event.getProblem() == null) {
-        sends.add(event.createSend(buffer));
+        sends.add(event.createSend(buffer, exchange));
       }
     }
     runs.submitBatch(

@@ -114,6 +114,11 @@ public final class Exchange {
     return value;
   }
 
+  /** Returns the values of a header that may be repeated, joined by commas, or null. */
+  @Nullable String joinRawHeaders(CharSequence name) {
+    return headers.contains(name) ? String.join(",", headers.getAll(name)) : null;
+  }
+
   public byte[] getBody() {
     return body;
   }

@@ -9,6 +9,7 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ResultCode;
@@ -17,6 +18,7 @@ import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The routes that start, cancel, terminate and resume a run. */
@@ -40,7 +42,7 @@ final class RunCommandRoutes {
   }
 
   private void startRun(Exchange exchange) {
-    JsonBody body = exchange.parseJsonBody("workflow", "input", "labels");
+    JsonBody body = exchange.parseJsonBody("workflow", "input", "labels", "headers");
     StartRun.Builder start =
         StartRun.newBuilder()
             .setWorkflow(Utf8.checkName(body.requireString("workflow"), "workflow"))
@@ -50,8 +52,11 @@ final class RunCommandRoutes {
     if (input != null) {
       start.setInput(Payload.newBuilder().setData(ByteString.copyFromUtf8(input)));
     }
+    Map<String, String> headers = EventHeaders.checkHeaders(body.getStringMap("headers"));
     runs.submit(
-        createCommand(exchange).setStart(start).build(),
+        HeaderMaps.addToCommand(
+            createCommand(exchange).setStart(start).build(),
+            EventHeaders.addTraceContext(headers, exchange)),
         exchange.guard(result -> exchange.respond(describeStart(result))));
   }
 

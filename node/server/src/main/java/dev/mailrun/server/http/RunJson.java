@@ -72,6 +72,7 @@ final class RunJson {
   static void writeDescription(JsonGenerator json, RunDescription run) throws IOException {
     writeSummary(json, run);
     Payloads.writePayload(json, "input", run.getInput());
+    EventHeaders.writeHeaders(json, run.getInput());
     Payloads.writePayload(json, "result", run.getResult());
     Payloads.writePayload(json, "statusValue", run.getCustomStatus());
     Json.writeList(json, "loops", run.getLoopsList(), RunJson::writeLoop);
@@ -153,6 +154,7 @@ final class RunJson {
     }
     if (event.hasPayload()) {
       Payloads.writePayload(json, "payload", event.getPayload());
+      EventHeaders.writeHeaders(json, event.getPayload());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.mailrun.server.http;
 import com.fasterxml.jackson.core.JsonPointer;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
@@ -37,6 +38,7 @@ final class SendRoutes {
                 "referenceHeader",
                 "referencePointer",
                 "startWorkflow",
+                EventHeaders.PARAMETER,
                 ReplyWaits.PARAMETER)
             .withAdmission(exchange -> admitSend(exchange.getPathParameter("{runId}")))
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES),
@@ -50,6 +52,7 @@ final class SendRoutes {
                 "referenceHeader",
                 "referencePointer",
                 "buffer",
+                EventHeaders.PARAMETER,
                 ReplyWaits.PARAMETER)
             .withAdmission(
                 exchange -> admitSend(Keys.formatRecordId(exchange.getPathParameter("{key}"))))
@@ -114,7 +117,7 @@ final class SendRoutes {
             .setPayload(Payloads.readPayload(exchange))
             .setAwaitsReply(ReplyWaits.isRequested(exchange));
     runs.submit(
-        address.apply(send),
+        HeaderMaps.addToCommand(address.apply(send), EventHeaders.readFromQuery(exchange)),
         exchange.guard(
             result -> answerSend(exchange, new SendAnswer(result, referenceId, generated))));
   }

@@ -164,6 +164,7 @@ paths:
           in: query
           description: Starts the run with this workflow if it does not exist.
           schema: {type: string}
+        - $ref: "#/components/parameters/eventHeader"
         - name: replyWaitMs
           in: query
           description: Adds replyState and reply to the answer, and waits up to this long, at most 300,000, for them.
@@ -221,6 +222,7 @@ paths:
           in: query
           description: Queues the event if the key has neither a holder nor a subscriber.
           schema: {type: boolean}
+        - $ref: "#/components/parameters/eventHeader"
         - name: replyWaitMs
           in: query
           description: Adds replyState and reply to the answer, and waits up to this long, at most 300,000, for them.
@@ -1043,6 +1045,11 @@ components:
     bearer: {type: http, scheme: bearer}
     urlToken: {type: apiKey, in: query, name: token, description: Only for send-only tokens.}
   parameters:
+    eventHeader:
+      name: header
+      in: query
+      description: A header of the event, as name:value. The request's traceparent and tracestate are added.
+      schema: {type: array, maxItems: 16, items: {type: string}}
     statusFilter:
       name: status
       in: query
@@ -1191,6 +1198,7 @@ components:
       properties:
         workflow: {type: string}
         input: {description: "Any JSON value, stored as written."}
+        headers: {$ref: "#/components/schemas/Headers"}
         labels: {$ref: "#/components/schemas/Labels"}
     Reason:
       type: object
@@ -1282,7 +1290,7 @@ components:
         name: {type: string}
         referenceId: {type: string, description: The node generates one if it is absent.}
         payload: {description: "Any JSON value of up to 1 MiB, stored as written. The default is null."}
-        headers: {type: object, maxProperties: 0}
+        headers: {$ref: "#/components/schemas/Headers"}
     BatchResults:
       type: object
       required: [results]
@@ -1378,6 +1386,12 @@ components:
       maxProperties: 16
       patternProperties: {"^[^:]+$": {type: string}}
       additionalProperties: false
+    Headers:
+      type: object
+      description: Values by name, with up to 1 KiB in all. No conflict check compares them.
+      maxProperties: 16
+      patternProperties: {"^[A-Za-z0-9._-]{1,64}$": {type: string}}
+      additionalProperties: false
     RunCount:
       type: object
       required: [count]
@@ -1431,6 +1445,7 @@ components:
          historyLength, historyPurged, eventCount, unreadCount, deadLetterCount]
       properties:
         runId: {type: string}
+        headers: {$ref: "#/components/schemas/Headers"}
         workflow: {type: string}
         status: {$ref: "#/components/schemas/RunStatus"}
         startedAt: {type: integer}
@@ -1494,6 +1509,7 @@ components:
       required: [sequence, name, referenceId, acceptedAt]
       properties:
         sequence: {type: integer}
+        headers: {$ref: "#/components/schemas/Headers"}
         name: {type: string}
         referenceId: {type: string}
         acceptedAt: {type: integer}

@@ -73,7 +73,8 @@ final class FakeRun implements RunSource {
             deadLetterCount,
             Map.of(),
             Optional.empty(),
-            false);
+            false,
+            Map.of());
     return exists ? Optional.of(run) : Optional.empty();
   }
 

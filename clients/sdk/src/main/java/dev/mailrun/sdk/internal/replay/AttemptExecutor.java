@@ -32,7 +32,7 @@ record AttemptExecutor(HandlerEnvironment environment) {
   Round executeAll(List<StepAttempt> attempts, StepSignals signals)
       throws InterruptedException, ExecutionException {
     if (attempts.size() == 1 && getTimeoutNanos(attempts.getFirst()) == Long.MAX_VALUE) {
-      return new Round(List.of(attempts.getFirst().execute()), null);
+      return new Round(List.of(attempts.getFirst().execute(environment.interceptors())), null);
     }
     List<FutureTask<StepEntry>> futures = new ArrayList<>(attempts.size());
     try {
@@ -41,7 +41,7 @@ record AttemptExecutor(HandlerEnvironment environment) {
             new FutureTask<>(
                 () -> {
                   attempt.markStarted(getNanoTime());
-                  return attempt.execute();
+                  return attempt.execute(environment.interceptors());
                 }));
       }
       signals.setRoundInterrupter(() -> interruptUnfinished(attempts, futures));

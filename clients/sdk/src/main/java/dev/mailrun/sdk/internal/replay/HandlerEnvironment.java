@@ -1,6 +1,8 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.sdk.interceptor.WorkerInterceptor;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -14,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param canBlock whether {@code executor} gives each task a thread. If not, a handler unwinds at
  *     every commit, parallel steps run in order, and step timeouts have no effect
  * @param awaitCompletion blocks a handler until the future is done
+ * @param interceptors the outermost first
  */
 public record HandlerEnvironment(
     Executor executor,
@@ -21,7 +24,18 @@ public record HandlerEnvironment(
     LongSupplier nanoClock,
     LongSupplier wallClockMillis,
     RandomGenerator random,
-    Consumer<CompletableFuture<?>> awaitCompletion) {
+    Consumer<CompletableFuture<?>> awaitCompletion,
+    List<WorkerInterceptor> interceptors) {
+  /** Creates an environment without interceptors. */
+  public HandlerEnvironment(
+      Executor executor,
+      boolean canBlock,
+      LongSupplier nanoClock,
+      LongSupplier wallClockMillis,
+      RandomGenerator random,
+      Consumer<CompletableFuture<?>> awaitCompletion) {
+    this(executor, canBlock, nanoClock, wallClockMillis, random, awaitCompletion, List.of());
+  }
 
   /** Creates an environment whose handlers wait for the worker by parking their threads. */
   public HandlerEnvironment(
@@ -36,7 +50,19 @@ public record HandlerEnvironment(
   /** Returns a copy with another {@code executor}. */
   public HandlerEnvironment withExecutor(Executor executor) {
     return new HandlerEnvironment(
-        executor, canBlock, nanoClock, wallClockMillis, random, awaitCompletion);
+        executor, canBlock, nanoClock, wallClockMillis, random, awaitCompletion, interceptors);
+  }
+
+  /** Returns a copy with other {@code interceptors}. */
+  public HandlerEnvironment withInterceptors(List<WorkerInterceptor> interceptors) {
+    return new HandlerEnvironment(
+        executor,
+        canBlock,
+        nanoClock,
+        wallClockMillis,
+        random,
+        awaitCompletion,
+        List.copyOf(interceptors));
   }
 
   /** Creates the production environment, in which {@code executor} runs jobs concurrently. */

@@ -80,11 +80,13 @@ public final class HandlerExecution implements Runnable {
 
   @Override
   public void run() {
-    gate.enterHandler();
-    ThreadRules.runHandler(
-        () -> gate.isHandlerActive() ? values.selectRulesForHandler() : CodecRules.CURRENT,
-        this::runUntilUnwound);
-    gate.exitHandler();
+    try (var unused = MdcScope.open(context.runId(), definition.name(), null)) {
+      gate.enterHandler();
+      ThreadRules.runHandler(
+          () -> gate.isHandlerActive() ? values.selectRulesForHandler() : CodecRules.CURRENT,
+          this::runUntilUnwound);
+      gate.exitHandler();
+    }
   }
 
   private void runUntilUnwound() {

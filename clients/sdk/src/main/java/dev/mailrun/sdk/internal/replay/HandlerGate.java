@@ -27,6 +27,7 @@ final class HandlerGate {
   private record Resumption(TaskOwner owner, HistorySlice history) {}
 
   private final HandlerEnvironment environment;
+  private final HandlerInterception interception;
   private final Set<ReplayAssumption> assumptions;
   private final Supplier<Decision> endlessUnwindDecision;
   private volatile CompletableFuture<@Nullable Resumption> resumption = new CompletableFuture<>();
@@ -45,11 +46,13 @@ final class HandlerGate {
     this.assumptions = assumptions;
     this.owner = owner;
     this.environment = environment;
+    this.interception = new HandlerInterception(environment.interceptors());
     this.endlessUnwindDecision = endlessUnwindDecision;
   }
 
   void enterHandler() {
     handlerThread = Thread.currentThread();
+    interception.enterScopes(Objects.requireNonNull(owner).getTask());
   }
 
   /** Reports the decision with which the handler unwound. An abandoned handler has none. */
@@ -158,6 +161,7 @@ final class HandlerGate {
       throw new Suspension();
     }
     owner = next.owner();
+    interception.enterScopes(owner.getTask());
     return next.history();
   }
 
@@ -173,6 +177,7 @@ final class HandlerGate {
   private void report(Decision decision) {
     TaskOwner lastOwner = Objects.requireNonNull(owner);
     owner = null;
+    interception.exitScopes(decision);
     lastOwner.onDecision(decision);
   }
 

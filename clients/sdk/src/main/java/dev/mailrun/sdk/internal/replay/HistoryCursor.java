@@ -42,6 +42,7 @@ final class HistoryCursor implements ScopedState {
   private final EarlierDecoder earlierDecoder;
   private final SelectedVersions versions = new SelectedVersions();
   private final ReadTracker reads = new ReadTracker();
+  private final HeaderTracker headers;
   private List<HistoryEntry> page;
   private int pageIndex;
   private int position;
@@ -67,6 +68,7 @@ final class HistoryCursor implements ScopedState {
     this.runId = runId;
     this.buffer = buffer;
     this.gate = gate;
+    this.headers = new HeaderTracker(gate.getTask().getInput());
     this.page = history.entries();
     this.skippedRanges = SkippedRanges.of(gate.getTask());
     this.historyLength = history.historyLength();
@@ -115,6 +117,7 @@ final class HistoryCursor implements ScopedState {
     scope.setUnkeyedMarkerCount(unkeyedMarkerCount);
     versions.saveState(scope);
     reads.saveState(scope);
+    headers.saveState(scope);
   }
 
   @Override
@@ -122,10 +125,15 @@ final class HistoryCursor implements ScopedState {
     unkeyedMarkerCount = scope.getUnkeyedMarkerCount() + 1;
     versions.restoreState(scope);
     reads.restoreState(scope);
+    headers.restoreState(scope);
   }
 
   ReadTracker.@Nullable Read getLastRead() {
     return reads.getLastRead();
+  }
+
+  HeaderTracker getHeaders() {
+    return headers;
   }
 
   SelectedVersions getVersions() {
@@ -188,6 +196,7 @@ final class HistoryCursor implements ScopedState {
   private void countEntry(HistoryEntry entry) {
     replayCost += estimateReplayCost(entry);
     reads.addEntry(entry, position, scopeStartPosition);
+    headers.addWait(entry.getWait());
     position++;
     trailingMarkerCount = entry.hasMarker() ? trailingMarkerCount + 1 : 0;
     passedBytes += scopeStartPosition == NO_SCOPE ? 0 : entry.getSerializedSize();

@@ -1,10 +1,12 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.workflow.Received;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,11 @@ record ReceivedEvent<T>(
   @Override
   public Optional<String> key() {
     return Optional.of(event.getKey()).filter(key -> !key.isEmpty());
+  }
+
+  @Override
+  public Map<String, String> headers() {
+    return HeaderMaps.getHeaders(event.getPayload());
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -86,6 +87,11 @@ final class ReplayContext implements WorkflowContext {
   @Override
   public String runId() {
     return run.runId();
+  }
+
+  @Override
+  public Map<String, String> headers() {
+    return cursor.getHeaders().getStartHeaders();
   }
 
   @Override

@@ -121,7 +121,11 @@ final class RunMessenger implements ScopedState {
             })
         .addAllLabels(Names.encodeLabels(request.labels()))
         .setInput(
-            values.encode("the child input", input, input == null ? Void.class : Object.class))
+            cursor
+                .getHeaders()
+                .addToPayload(
+                    values.encode(
+                        "the child input", input, input == null ? Void.class : Object.class)))
         .build();
   }
 
@@ -183,7 +187,10 @@ final class RunMessenger implements ScopedState {
     boolean isToKey = !request.getKey().isEmpty();
     request
         .setName(eventName)
-        .setPayload(values.encode("the event payload", payload, key.type().getType()));
+        .setPayload(
+            cursor
+                .getHeaders()
+                .addToPayload(values.encode("the event payload", payload, key.type().getType())));
     HistoryEntry attempted = HistoryEntry.newBuilder().setSendEvent(request).build();
     HistoryEntry recorded = cursor.peek();
     if (recorded == null) {

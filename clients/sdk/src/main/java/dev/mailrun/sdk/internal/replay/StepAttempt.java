@@ -1,23 +1,50 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.sdk.interceptor.WorkerInterceptor;
 import dev.mailrun.sdk.workflow.StepContext;
 import dev.mailrun.sdk.workflow.TerminalException;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a step's function, on any thread. */
 final class StepAttempt implements StepContext {
   private final StepBranch branch;
   private final StepSignals signals;
   private final boolean cancellable;
+  private final Map<String, String> headers;
   private volatile boolean timedOut;
   private volatile boolean interrupted;
   private volatile OptionalLong startNanos = OptionalLong.empty();
 
-  StepAttempt(StepBranch branch, StepSignals signals, boolean cancellable) {
+  StepAttempt(
+      StepBranch branch, StepSignals signals, boolean cancellable, Map<String, String> headers) {
+    this.headers = headers;
     this.branch = branch;
     this.signals = signals;
     this.cancellable = cancellable;
+  }
+
+  @Override
+  public String runId() {
+    return branch.run().runId();
+  }
+
+  @Override
+  public String workflow() {
+    return branch.run().workflow();
+  }
+
+  @Override
+  public String stepName() {
+    return branch.step().name();
+  }
+
+  @Override
+  public Map<String, String> headers() {
+    return headers;
   }
 
   @Override
@@ -45,13 +72,13 @@ final class StepAttempt implements StepContext {
   }
 
   /** Performs the attempt. Only an {@link Error} and the failure of a round trip propagate. */
-  StepEntry execute() {
+  StepEntry execute(List<WorkerInterceptor> interceptors) {
     if (!signals.enterStep(cancellable)) {
       return branch.createCancellation("the attempt was not started");
     }
     Object result;
-    try {
-      result = branch.step().function().execute(this);
+    try (var unused = MdcScope.open(runId(), workflow(), stepName())) {
+      result = callFunction(interceptors, 0);
     } catch (TerminalException e) {
       return branch.createFailure(e, false);
     } catch (Exception e) {
@@ -62,6 +89,13 @@ final class StepAttempt implements StepContext {
       signals.exitStep();
     }
     return branch.createSuccess(result);
+  }
+
+  private @Nullable Object callFunction(List<WorkerInterceptor> interceptors, int index)
+      throws Exception {
+    return index == interceptors.size()
+        ? branch.step().function().execute(this)
+        : interceptors.get(index).interceptStep(this, () -> callFunction(interceptors, index + 1));
   }
 
   void markStarted(long nowNanos) {

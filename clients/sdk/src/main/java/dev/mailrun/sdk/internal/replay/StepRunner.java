@@ -174,7 +174,9 @@ record StepRunner(
           && (announcedIndexes.get(branch.index()) || branch.step().options().isAtMostOnce())) {
         outcomes[branch.index()] = branch.createUnknownOutcome();
       } else {
-        attempts.add(new StepAttempt(branch, signals, isCancellable(branch)));
+        attempts.add(
+            new StepAttempt(
+                branch, signals, isCancellable(branch), cursor.getHeaders().getCurrentHeaders()));
       }
     }
     AttemptExecutor.Round round = execute(branches.getFirst().step(), attempts);
