@@ -45,7 +45,7 @@ class WorkflowMonitoringTest extends SdkTestBase {
     Workflow<Integer, String> handler =
         (context, input) -> {
           context.sleep(Duration.ofMillis(1));
-          var unused =
+          var _ =
               context.waitForAny(List.of(GO), WaitOptions.timeout(Duration.ofMillis(input % 2)));
           return context.step(
               "charge",
