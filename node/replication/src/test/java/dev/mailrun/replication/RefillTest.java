@@ -1,5 +1,6 @@
 package dev.mailrun.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Slots;
@@ -7,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An emptied node receives snapshots while the log grows, or while its disk is small. */
 class RefillTest {
@@ -36,6 +39,25 @@ class RefillTest {
 
     verifyRefillByOneSnapshot();
     assertThat(traffic.changesChunkCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.02})
+  void distantReceiverGetsSeveralChunksInEachRoundTrip(double messageFaultRate) {
+    restartWithSnapshotRate(400 << 10);
+    cluster.tryWrite(10_000, 60_000, () -> IntStream.range(0, 20).forEach(_ -> cluster.propose()));
+    cluster.propagationNanos = MILLISECONDS.toNanos(70);
+    cluster.messageFaultRate = messageFaultRate;
+    emptyNode();
+    cluster.waitUntil(() -> traffic.lastSequence > 0);
+    long startNanos = cluster.loop.getNanoTime();
+
+    cluster.waitUntil(this::isRefilled);
+
+    long roundTripCount = (cluster.loop.getNanoTime() - startNanos) / cluster.propagationNanos;
+    assertThat(traffic.lastSequence).isGreaterThan(roundTripCount);
+    cluster.messageFaultRate = 0;
+    verifyRefillByOneSnapshot();
   }
 
   @Test

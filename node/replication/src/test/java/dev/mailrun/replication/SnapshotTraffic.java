@@ -16,6 +16,7 @@ import java.util.Set;
 /** Counts the snapshot messages of a {@link TestCluster}, and can make them those of 0.3.0. */
 final class SnapshotTraffic {
   boolean receiversAcceptChanges = true;
+  long lastSequence;
   int changesChunkCount;
   int abandonedRangeCount;
   long frameBytes;
@@ -36,13 +37,14 @@ final class SnapshotTraffic {
         filterChunk(group.getSnapshotChunkBuilder());
       }
       if (group.hasSnapshotReply() && !receiversAcceptChanges) {
-        group.getSnapshotReplyBuilder().clearAcceptsChanges();
+        group.getSnapshotReplyBuilder().clearAcceptsChanges().clearMaxWindow();
       }
     }
     return batch.build().toByteString();
   }
 
   private void filterChunk(SnapshotChunk.Builder chunk) {
+    lastSequence = chunk.getSequence();
     if (chunk.hasState()) {
       offersByTransferId.put(chunk.getTransferId(), chunk.build());
     }

@@ -44,6 +44,9 @@ public final class TestCluster {
 
   int messageCount;
 
+  /** Added to each round trip, as between regions. */
+  long propagationNanos;
+
   /** The share of messages that are lost, and the share that are repeated after a long delay. */
   double messageFaultRate;
 
@@ -144,7 +147,8 @@ public final class TestCluster {
         };
     long nowNanos = loop.getNanoTime();
     long arrivalNanos =
-        lastArrivalNanos.merge(link, nowNanos + random.nextLong(100_000, 2_000_000), Math::max);
+        lastArrivalNanos.merge(
+            link, nowNanos + propagationNanos / 2 + random.nextLong(100_000, 2_000_000), Math::max);
     loop.schedule(arrivalNanos - nowNanos, delivery);
     if (random.nextDouble() < messageFaultRate) {
       loop.schedule(random.nextLong(3_000_000_000L), delivery);

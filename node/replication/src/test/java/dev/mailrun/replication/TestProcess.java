@@ -29,6 +29,11 @@ final class TestProcess implements EventLoop, PeerMessenger {
     this.nodeId = nodeId;
   }
 
+  @Override
+  public long getPropagationNanos(int peerId) {
+    return cluster.propagationNanos;
+  }
+
   void kill() {
     alive = false;
   }

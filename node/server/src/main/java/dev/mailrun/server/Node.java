@@ -115,6 +115,7 @@ public final class Node {
             "1 while the cluster's timeouts are held",
             () -> policy.getTimeoutsHeld() ? 1 : 0);
     member = createMember(partitions);
+    context.confirmer().setPropagationSource(member.getMessenger()::getPropagationNanos);
     context
         .metrics()
         .addGauge(
@@ -142,8 +143,9 @@ public final class Node {
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
-    requestHandler =
-        new RequestHandler(partitions, dispatcher, new AdmissionControl(context), () -> mapVersion);
+    var admission = new AdmissionControl(context);
+    admission.setPropagationSource(member.getMessenger()::getMaxPropagationNanos);
+    requestHandler = new RequestHandler(partitions, dispatcher, admission, () -> mapVersion);
     clientService =
         new ClientService(
             context,

@@ -33,7 +33,7 @@ final class RegionScenarios {
   /** A client and a quorum that are each 70 ms from the leader, with the slowest drawn disks. */
   private static final Duration MAX_P99_WITHOUT_REGION = Duration.ofMillis(170);
 
-  private static final Duration CONNECT_DURATION = Duration.ofSeconds(3);
+  private static final int NO_REGION = -1;
   private static final Duration RESIZE_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Simulation simulation;
@@ -57,9 +57,7 @@ final class RegionScenarios {
             .setSetsLeaderRegions(true)
             .addAllLeaderRegions(leaderOrder.stream().map(REGION_NAMES::get).toList()));
     waitUntilSettled();
-    // A client's first send to a node takes further round trips for the connection and the map.
-    LatencyProbe.measureP99(
-        simulation.scheduler, "connecting", clientsByRegion, CONNECT_DURATION, FAILOVER_TIMEOUT);
+    LatencyProbe.createRuns(operator);
   }
 
   static ClusterShape drawShape(RandomGenerator random) {
@@ -156,8 +154,8 @@ final class RegionScenarios {
   }
 
   private void checkHealthyService(String phase) {
+    waitForLeaders(leaderOrder.getFirst(), NO_REGION, clientsByRegion);
     planLoad();
-    checkLeaders(leaderOrder.getFirst());
     checkLatency(phase, clientsByRegion, MAX_P99);
     for (SimulatedNode node : cluster.getNodes()) {
       if (!node.isReady()) {
@@ -175,12 +173,7 @@ final class RegionScenarios {
     measureP99("failover", clients, FAILOVER_TIMEOUT);
     planLoad();
     int nextIndex = leaderOrder.get(leaderOrder.getFirst() == regionIndex ? 1 : 0);
-    cluster.waitUntil(
-        "the next region leads",
-        () -> leadsAllPartitions(nextIndex, regionIndex),
-        Operator.TIMEOUT);
-    planLoad();
-    measureP99("transfer", clients, FAILOVER_TIMEOUT);
+    waitForLeaders(nextIndex, regionIndex, clients);
     planLoad();
     checkLatency("outage", clients, MAX_P99_WITHOUT_REGION);
     planLoad();
@@ -223,10 +216,16 @@ final class RegionScenarios {
     }
   }
 
-  private void checkLeaders(int regionIndex) {
-    if (!leadsAllPartitions(regionIndex, -1)) {
-      throw new Violation("placement", "not all leaders are in " + REGION_NAMES.get(regionIndex));
-    }
+  /**
+   * A client's first send to a new leader takes further round trips, for the redirect and the
+   * connection. So {@code clients} then send to every partition, under the limit of a failover.
+   */
+  private void waitForLeaders(int regionIndex, int lostIndex, List<Gateway> clients) {
+    cluster.waitUntil(
+        REGION_NAMES.get(regionIndex) + " leads",
+        () -> leadsAllPartitions(regionIndex, lostIndex),
+        Operator.TIMEOUT);
+    measureP99("transfer", clients, FAILOVER_TIMEOUT);
   }
 
   private boolean leadsAllPartitions(int regionIndex, int ignoredIndex) {

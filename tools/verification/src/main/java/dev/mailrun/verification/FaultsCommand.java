@@ -36,6 +36,11 @@ final class FaultsCommand implements Callable<Integer> {
   private int nodeCount = 3;
 
   @Option(
+      names = "--regions",
+      description = "Put the nodes into three regions, with round trips of 20, 60 and 70 ms.")
+  private boolean hasRegions;
+
+  @Option(
       names = "--base-port",
       paramLabel = "PORT",
       description = "The first node's HTTP port; each further node adds 10. Default: 7420.")
@@ -97,12 +102,12 @@ final class FaultsCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     WorkloadSettings settings = workloadOptions.createSettings();
     int workerCount = workloadOptions.getWorkerCount();
-    boolean proxied = kinds.stream().anyMatch(FaultKind::needsProxy);
+    boolean proxied = hasRegions || kinds.stream().anyMatch(FaultKind::needsProxy);
     // Each of three nodes has a replica of every group, and so stands for a zone without a label.
     boolean hasZones = nodeCount > 3 && kinds.contains(FaultKind.CUT_ZONE);
     var layout =
         new LocalCluster.Layout(
-            directory.getPath(), nodeCount, basePort, serverOptions, proxied, hasZones);
+            directory.getPath(), nodeCount, basePort, serverOptions, proxied, hasZones, hasRegions);
     Launcher launcher = directory.createLauncher();
     Path trace = directory.getTraceDirectory();
     try (var cluster = new LocalCluster(launcher, layout);

@@ -52,6 +52,7 @@ public final class ConnectionMessenger implements PeerMessenger {
   private final Queue<Peer> peersToFlush = new ArrayDeque<>();
   private final Peer.Host peerHost = new PeerHost();
   private @Nullable Identity identity;
+  private long maxPropagationNanos;
 
   public ConnectionMessenger(
       EventLoop loop,
@@ -138,6 +139,11 @@ public final class ConnectionMessenger implements PeerMessenger {
         : peer.roundTripNanos.getMinimum();
   }
 
+  @Override
+  public long getMaxPropagationNanos() {
+    return maxPropagationNanos;
+  }
+
   @Nullable Identity getIdentity() {
     return identity;
   }
@@ -178,6 +184,8 @@ public final class ConnectionMessenger implements PeerMessenger {
     if (identity != null) {
       List.copyOf(peers.values()).forEach(Peer::tick);
       peers.values().removeIf(Peer::isUnused);
+      maxPropagationNanos =
+          peers.keySet().stream().mapToLong(this::getPropagationNanos).max().orElse(0);
       loop.schedule(Peer.TICK_NANOS, this::tickPeers);
     }
   }

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams snapshots from views of the store. Each transfer has one chunk in flight, so the
- * receiver's disk paces it, and all transfers share one rate limit.
+ * Streams snapshots from views of the store. The link and the receiver's disk pace each transfer
+ * through its {@link ChunkWindow}, and all transfers share one rate limit.
  *
  * <p>A transfer begins with the archive, and omits the files that an earlier one has delivered.
  *
@@ -38,11 +38,6 @@ public final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int RETRANSMIT_TICKS = 5;
   private static final int MAX_TRANSFERS = 3;
-
-  /**
-   * A chunk's round trip grows with the load on both nodes' cores and disks, and so does a pause.
-   */
-  private static final int PAUSE_ROUND_TRIPS = 2;
 
   /** A transfer is not throttled once the log has grown by one in this many bytes of its limit. */
   private static final int URGENCY_DIVISOR = 4;
@@ -121,9 +116,12 @@ public final class SnapshotSender {
 
     private AppliedState offeredState = AppliedState.getDefaultInstance();
     private SlotRange range = SlotRange.ALL;
-    private @Nullable SnapshotChunk unacknowledged;
-    private long sentNanos;
-    private long pauseEndNanos = context.getNanoTime();
+    private final ChunkWindow window = new ChunkWindow(context.settings, context.getNanoTime());
+    private long nextSequence;
+
+    /** Whether the chunk of {@link #nextSequence} is being read, or waits for its time. */
+    private boolean isPreparing = true;
+
     private int silentTicks;
     private boolean ended;
 
@@ -225,22 +223,21 @@ public final class SnapshotSender {
       silentTicks = 0;
       if (reply.getEnded()) {
         end();
-      } else if (unacknowledged != null
-          && !unacknowledged.getLast()
-          && reply.getNextSequence() == unacknowledged.getSequence() + 1) {
-        boolean answersOffer = unacknowledged.hasState();
-        unacknowledged = null;
-        long nowNanos = context.getNanoTime();
-        long roundTripNanos =
-            Math.min(nowNanos - sentNanos, context.settings.tickInterval().toNanos());
-        pauseEndNanos =
-            nowNanos + Math.max(PAUSE_ROUND_TRIPS * roundTripNanos, reply.getDelayNanos());
-        if (answersOffer) {
+      } else if (window.acknowledgeChunks(
+          reply,
+          context.environment.messenger().getPropagationNanos(target.nodeId()),
+          context.getNanoTime())) {
+        if (nextSequence == 1 && !isPreparing) {
           onOfferAccepted(reply);
         }
-        if (!ended) {
-          prepareChunk(SnapshotChunk.newBuilder().setSequence(reply.getNextSequence()));
-        }
+        fillWindow();
+      }
+    }
+
+    private void fillWindow() {
+      if (!ended && !isPreparing && window.hasRoom()) {
+        isPreparing = true;
+        prepareChunk(SnapshotChunk.newBuilder().setSequence(nextSequence));
       }
     }
 
@@ -387,10 +384,13 @@ public final class SnapshotSender {
           .schedule(
               isUrgent() ? 0 : reserveDelayNanos(chunk),
               () -> {
-                unacknowledged = chunk.setTransferId(id).build();
-                sentNanos = context.getNanoTime();
+                SnapshotChunk built = chunk.setTransferId(id).build();
+                window.addChunk(built, context.getNanoTime());
+                nextSequence++;
+                isPreparing = false;
                 silentTicks = 0;
-                sendChunk();
+                sendChunk(built);
+                fillWindow();
               });
     }
 
@@ -409,14 +409,13 @@ public final class SnapshotSender {
     private long reserveDelayNanos(SnapshotChunk.Builder chunk) {
       long delayNanos = rate.getDelayNanos();
       rate.reserveChunk(chunk);
-      return Math.max(delayNanos, pauseEndNanos - context.getNanoTime());
+      return Math.max(delayNanos, window.getPauseEndNanos() - context.getNanoTime());
     }
 
-    private void sendChunk() {
-      if (!ended && unacknowledged != null) {
+    private void sendChunk(SnapshotChunk chunk) {
+      if (!ended) {
         context.peers.send(
-            target.nodeId(),
-            target.group().createMessage().setSnapshotChunk(unacknowledged).build());
+            target.nodeId(), target.group().createMessage().setSnapshotChunk(chunk).build());
         context.requestTurn();
       }
     }
@@ -427,7 +426,7 @@ public final class SnapshotSender {
         end();
       } else if (silentTicks % RETRANSMIT_TICKS == 0
           && context.environment.messenger().isWritable(target.nodeId())) {
-        sendChunk();
+        window.listChunks().forEach(this::sendChunk);
       }
     }
 

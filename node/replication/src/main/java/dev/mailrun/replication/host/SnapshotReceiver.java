@@ -37,6 +37,9 @@ final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
   private static final int MAX_INSTALLATIONS = 4;
 
+  /** Spans a propagation delay of 70 ms at the default rate limit. */
+  private static final int MAX_WINDOW = 8;
+
   private final class Installation {
     final Group group;
     final int senderId;
@@ -46,6 +49,7 @@ final class SnapshotReceiver {
     final ArchiveImport archive;
     final List<Integer> copiedShareIndexes;
     final long missingBytes;
+    final Map<Long, SnapshotChunk> waitingChunksBySequence = new TreeMap<>();
     long nextChunkNanos;
     long nextSequence;
     boolean writing = true;
@@ -99,7 +103,11 @@ final class SnapshotReceiver {
     Installation installation = installations.get(message.getGroupId());
     if (installation != null && installation.transferId == chunk.getTransferId()) {
       installation.silentTicks = 0;
-      if (installation.writing || chunk.getSequence() != installation.nextSequence) {
+      long offset = chunk.getSequence() - installation.nextSequence;
+      if (installation.writing || offset != 0) {
+        if (offset > 0 && offset < MAX_WINDOW) {
+          installation.waitingChunksBySequence.put(chunk.getSequence(), chunk);
+        }
         acknowledge(installation);
       } else {
         writeChunk(installation, chunk);
@@ -246,6 +254,10 @@ final class SnapshotReceiver {
     installation.silentTicks = 0;
     installation.nextSequence++;
     acknowledge(installation);
+    SnapshotChunk next = installation.waitingChunksBySequence.remove(installation.nextSequence);
+    if (next != null) {
+      writeChunk(installation, next);
+    }
   }
 
   private void onInstalled(Installation installation) {
@@ -308,6 +320,7 @@ final class SnapshotReceiver {
             .setTransferId(installation.transferId)
             .setNextSequence(installation.nextSequence)
             .setAcceptsChanges(true)
+            .setMaxWindow(MAX_WINDOW)
             .addAllCopiedShareIndexes(
                 installation.nextSequence == 1 ? installation.copiedShareIndexes : List.of())
             .setDelayNanos(Math.max(0, installation.nextChunkNanos - context.getNanoTime())));

@@ -247,6 +247,10 @@ public final class Dispatcher {
   /** Handles the reports, releases and credits of {@code frame}, after its requests. */
   public void handleWorkerFrame(WorkerSession session, ClientFrame frame) {
     lastFrameNanosBySession.replace(session, loop.getNanoTime());
+    if (frame.getRoundTripMillis() > 0 && session.isAttached()) {
+      session.roundTripMillis = frame.getRoundTripMillis();
+      session.getWorkflows().forEach(workflow -> getPool(workflow).updateMinRoundTrip());
+    }
 
     for (SuspectReport report : frame.getSuspectReportsList()) {
       TaskToken token = report.getToken();

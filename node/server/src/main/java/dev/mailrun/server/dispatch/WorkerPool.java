@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
  * The attached workers of one workflow. Tasks go to one worker for a time slice, because a packet
  * costs more than the tasks in it, and tasks, results and TCP acknowledgements for one worker share
  * packets. The slice ends early if the worker falls behind, so slow handlers spread over all
- * workers.
+ * workers. Workers in other regions get only the tasks that the nearest ones cannot take.
  */
 final class WorkerPool {
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(250);
   private static final long MAX_ANSWER_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final int MAX_UNANSWERED_TASKS = 128;
+
+  /** Exceeds the differences between the round trips within a region. */
+  private static final int NEAR_MARGIN_MILLIS = 10;
 
   final String workflow;
   final FlowGroup flowGroup = new FlowGroup();
@@ -34,6 +37,9 @@ final class WorkerPool {
   private final List<WorkerSession> sessions = new ArrayList<>();
 
   private int currentIndex;
+
+  /** The shortest round trip that a worker has reported, or 0 without one. */
+  private int minRoundTripMillis;
 
   /** The tasks of the current slice, from the oldest one that has not been answered. */
   private final ArrayDeque<SentTask> sentTasks = new ArrayDeque<>();
@@ -67,6 +73,16 @@ final class WorkerPool {
     if (index < currentIndex) {
       currentIndex--;
     }
+    updateMinRoundTrip();
+  }
+
+  void updateMinRoundTrip() {
+    minRoundTripMillis =
+        sessions.stream()
+            .mapToInt(s -> s.roundTripMillis)
+            .filter(millis -> millis > 0)
+            .min()
+            .orElse(0);
   }
 
   List<WorkerSession> getSessions() {
@@ -75,6 +91,16 @@ final class WorkerPool {
 
   /** Returns a worker that passes {@code filter} and can take a task. */
   @Nullable WorkerSession findWorker(Predicate<WorkerSession> filter) {
+    WorkerSession near =
+        minRoundTripMillis == 0 ? null : findNextWorker(s -> isNear(s) && filter.test(s));
+    return near != null ? near : findNextWorker(filter);
+  }
+
+  private boolean isNear(WorkerSession session) {
+    return session.roundTripMillis - minRoundTripMillis <= NEAR_MARGIN_MILLIS;
+  }
+
+  private @Nullable WorkerSession findNextWorker(Predicate<WorkerSession> filter) {
     for (int attempt = 0; attempt < sessions.size(); attempt++) {
       WorkerSession session = getCurrentWorker();
       if (session.canTakeTask(workflow) && filter.test(session)) {

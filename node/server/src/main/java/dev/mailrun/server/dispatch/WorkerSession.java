@@ -57,6 +57,9 @@ public final class WorkerSession {
   /** The highest {@code Request.first_cached_handler_number} so far. */
   long firstCachedHandlerNumber;
 
+  /** The last {@code ClientFrame.round_trip_millis}, which is 0 in a cluster of one region. */
+  int roundTripMillis;
+
   private final Map<String, Usage> usageByWorkflow = new LinkedHashMap<>();
   private final Usage totalUsage = new Usage();
 

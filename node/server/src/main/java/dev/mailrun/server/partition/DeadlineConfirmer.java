@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * at most one commit in flight, and the dispatcher bounds their bytes.
  */
 public final class DeadlineConfirmer {
-  /** A round asks only as many voters as it needs. After this long, all are asked. */
+  /**
+   * A round asks only as many voters as it needs. This long after their answers could have arrived,
+   * all are asked.
+   */
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
 
   private static final long MAX_HELD_NANOS = SECONDS.toNanos(2);
@@ -59,6 +63,7 @@ public final class DeadlineConfirmer {
   private final Map<Leadership, ArrayDeque<HeldCommit>> commitsByLeadership = new LinkedHashMap<>();
   private final Map<Integer, Answer> answersByNodeId = new HashMap<>();
   private @Nullable ClusterClock clock;
+  private IntToLongFunction getPropagationNanos = _ -> 0;
   private long lastRound;
   private long answerCount;
   private boolean isRetryScheduled;
@@ -72,6 +77,11 @@ public final class DeadlineConfirmer {
   public DeadlineConfirmer(EventLoop loop, TurnScheduler roundTurns) {
     this.loop = loop;
     this.roundTurns = roundTurns;
+  }
+
+  /** Sets the source of the propagation delay to a peer, by its node ID. */
+  public void setPropagationSource(IntToLongFunction getPropagationNanos) {
+    this.getPropagationNanos = getPropagationNanos;
   }
 
   void start(ClusterClock clock) {
@@ -134,7 +144,7 @@ public final class DeadlineConfirmer {
     Set<Integer> nodeIds = new TreeSet<>();
     commitsByLeadership.forEach(
         (leadership, commits) -> {
-          if (isRetry && getHeldNanos(commits.getFirst()) >= RETRY_NANOS) {
+          if (isRetry && getHeldNanos(commits.getFirst()) >= computeRetryNanos(leadership)) {
             nodeIds.addAll(leadership.getReplica().listOtherVoterIds());
           } else if (commits.getLast().round > lastRound) {
             nodeIds.addAll(selectPeers(leadership));
@@ -151,6 +161,17 @@ public final class DeadlineConfirmer {
     List<Integer> voterIds = new ArrayList<>(leadership.getReplica().listOtherVoterIds());
     voterIds.sort(Comparator.comparing(this::getAnswer, MOST_RESPONSIVE_FIRST));
     return voterIds.subList(0, countRequiredPeers(leadership));
+  }
+
+  /** Counts the nearest majority, so that a distant voter that has answered once is replaced. */
+  private long computeRetryNanos(Leadership leadership) {
+    return RETRY_NANOS
+        + leadership.getReplica().listOtherVoterIds().stream()
+            .mapToLong(getPropagationNanos::applyAsLong)
+            .sorted()
+            .limit(countRequiredPeers(leadership))
+            .max()
+            .orElse(0);
   }
 
   private Answer getAnswer(int nodeId) {

@@ -9,6 +9,7 @@ import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler.Phase;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,11 @@ public final class AdmissionControl {
             "mailrun.long.polls",
             "Queries that wait for a reply or for a run to close",
             () -> waitingReadCount);
+  }
+
+  /** Sets the source of the propagation delay that a commit can include. */
+  public void setPropagationSource(LongSupplier getPropagationNanos) {
+    commandLimit.setPropagationSource(getPropagationNanos);
   }
 
   private void recordTurn(long nowNanos) {

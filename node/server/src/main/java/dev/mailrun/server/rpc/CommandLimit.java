@@ -2,11 +2,13 @@ package dev.mailrun.server.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
+
 /**
  * The number of commands that a node admits at once: as many as it answers in a few periods, which
  * absorbs bursts and pauses. Under lasting overload that would only be a standing queue, which
- * delays every answer and lengthens garbage collections. The limit is then that of one period. See
- * journal/overload.md.
+ * delays every answer and lengthens garbage collections. The limit is then that of one period. The
+ * commands in transit between regions are no queue, and count in addition. See journal/overload.md.
  */
 final class CommandLimit {
   /**
@@ -27,15 +29,22 @@ final class CommandLimit {
   private boolean isCongested;
   private int answerCount;
   private int meanAnswerCount;
+  private long transitCount;
+  private LongSupplier getPropagationNanos = () -> 0;
 
   CommandLimit(int maxLimit, long nowNanos) {
     this.maxLimit = maxLimit;
     periodStartNanos = nowNanos;
   }
 
+  /** Sets the source of the propagation delay that a commit can include. */
+  void setPropagationSource(LongSupplier getPropagationNanos) {
+    this.getPropagationNanos = getPropagationNanos;
+  }
+
   int getLimit() {
     int factor = congestedPeriodCount > BURST_PERIOD_COUNT ? 1 : BURST_FACTOR;
-    return Math.min(factor * getOverloadLimit(), maxLimit);
+    return (int) Math.min((long) factor * getOverloadLimit() + transitCount, maxLimit);
   }
 
   private int getOverloadLimit() {
@@ -44,7 +53,7 @@ final class CommandLimit {
 
   /** Records a command that arrives behind {@code queuedCount} others. */
   void recordArrival(int queuedCount) {
-    isCongested |= queuedCount >= getOverloadLimit();
+    isCongested |= queuedCount >= getOverloadLimit() + transitCount;
   }
 
   void recordAnswer() {
@@ -56,6 +65,8 @@ final class CommandLimit {
       congestedPeriodCount =
           Math.clamp(congestedPeriodCount + (isCongested ? 1L : -1L), 0, 2 * BURST_PERIOD_COUNT);
       meanAnswerCount += (answerCount - meanAnswerCount) / BURST_PERIOD_COUNT;
+      transitCount =
+          Math.max(answerCount, meanAnswerCount) * getPropagationNanos.getAsLong() / PERIOD_NANOS;
       periodStartNanos = nowNanos;
       isCongested = false;
       answerCount = 0;

@@ -31,6 +31,23 @@ class CreditSharingTest {
   private final TestWorker worker =
       new TestWorker(harness, TestWorker.createHello("build").addWorkflows(OTHER_WORKFLOW), 0);
 
+  @Test
+  void distantWorkerGetsOnlyTheTasksThatANearOneCannotTake() {
+    var distant = new TestWorker(harness, "build", 100);
+    var near = new TestWorker(harness, "build", 6);
+    distant.sendFrame(ClientFrame.newBuilder().setRoundTripMillis(20));
+    near.sendFrame(ClientFrame.newBuilder().setRoundTripMillis(1));
+    harness.advanceMillis(ReconnectPeriod.MAX_DURATION_MILLIS);
+
+    for (int index = 0; index < 8; index++) {
+      startRun("run-" + index, WORKFLOW, 1);
+      harness.advanceMillis(50);
+    }
+
+    assertThat(near.takeTasksAfter(0)).hasSize(6);
+    assertThat(distant.takeTasksAfter(0)).map(Task::getRunId).containsExactly("run-6", "run-7");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {WORKFLOW, OTHER_WORKFLOW})
   void laterRunsDoNotTakeTheCreditOfARunThatIsLoading(String laterWorkflow) {

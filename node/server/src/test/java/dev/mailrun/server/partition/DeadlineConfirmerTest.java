@@ -97,6 +97,17 @@ class DeadlineConfirmerTest {
   }
 
   @Test
+  void roundIsNotRepeatedBeforeAnotherRegionCanAnswer() {
+    harness.partitions.getContext().confirmer().setPropagationSource(_ -> 60_000_000);
+    commitTimeout(0);
+
+    harness.advanceMillis(60);
+    assertThat(harness.clock.requests).map(UpperBoundRequest::nodeId).containsExactly(2);
+    harness.advanceMillis(20);
+    assertThat(harness.clock.requests).map(UpperBoundRequest::nodeId).contains(3);
+  }
+
+  @Test
   void commitThatNoPeerConfirmsIsRefused() {
     var result = commitTimeout(0);
 

@@ -58,6 +58,17 @@ class CommandLimitTest {
     assertThat(limit.getLimit()).isEqualTo(MAX_LIMIT);
   }
 
+  /** 30,000 commands a second are each answered after 70 ms. */
+  @Test
+  void commandsInTransitBetweenRegionsAreNoOverload() {
+    limit.setPropagationSource(() -> MILLISECONDS.toNanos(70));
+    runTurns(70, 300, 0);
+
+    runTurns(10_000, 300, 300);
+
+    assertThat(refusalCount).isZero();
+  }
+
   private void runTurns(int durationMillis, int arrivalsPerTurn, int maxAnswersPerTurn) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
       nowMillis += 10;

@@ -39,6 +39,11 @@ public interface PeerMessenger {
     return 0;
   }
 
+  /** Returns the highest {@link #getPropagationNanos} of the current peers. */
+  default long getMaxPropagationNanos() {
+    return 0;
+  }
+
   /** Receives the messages of one channel. */
   interface Receiver {
     void onMessage(int nodeId, ByteString message) throws InvalidProtocolBufferException;

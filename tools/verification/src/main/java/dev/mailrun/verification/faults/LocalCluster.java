@@ -3,6 +3,7 @@ package dev.mailrun.verification.faults;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.verification.workload.ClusterAccess;
 import dev.mailrun.verification.workload.Launcher;
 import java.io.IOException;
@@ -27,6 +28,11 @@ public final class LocalCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final String PROXIED_HOST = "127.0.0.2";
   private static final int ZONE_COUNT = 3;
+  private static final List<String> REGION_NAMES = List.of("east", "central", "west");
+
+  /** By the indexes of two regions. */
+  private static final int[][] ROUND_TRIP_MILLIS = {{0, 20, 60}, {20, 0, 70}, {60, 70, 0}};
+
   private static final int PORTS_PER_NODE = 10;
   private static final int PEER_PORT_OFFSET = 2;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
@@ -48,6 +54,7 @@ public final class LocalCluster implements AutoCloseable {
    * @param serverOptions extra arguments; those that start with -J go to the JVM
    * @param proxied whether nodes listen on a second loopback address, behind a {@link NetworkProxy}
    * @param hasZones whether nodes are started with their {@linkplain #getZone zone}
+   * @param hasRegions whether each zone is a region of its own, behind the proxy's delays
    */
   public record Layout(
       Path directory,
@@ -55,7 +62,8 @@ public final class LocalCluster implements AutoCloseable {
       int basePort,
       List<String> serverOptions,
       boolean proxied,
-      boolean hasZones) {
+      boolean hasZones,
+      boolean hasRegions) {
     public Layout {
       if (nodeCount < 3) {
         throw new IllegalArgumentException("nodeCount must be at least 3, but is " + nodeCount);
@@ -64,6 +72,13 @@ public final class LocalCluster implements AutoCloseable {
 
     int getHttpPort(int index) {
       return basePort + PORTS_PER_NODE * index;
+    }
+
+    /** Senders and workers are in the first region. */
+    Duration getLinkDelay(int initiator, int acceptor) {
+      int regionIndex = initiator == NetworkProxy.CLIENT ? 0 : getZone(initiator);
+      return Duration.ofMillis(
+          hasRegions ? ROUND_TRIP_MILLIS[regionIndex][getZone(acceptor)] / 2 : 0);
     }
 
     List<String> getPeerAddresses(int count) {
@@ -88,7 +103,7 @@ public final class LocalCluster implements AutoCloseable {
 
   public LocalCluster(Launcher launcher, Layout layout) {
     this.layout = layout;
-    proxy = new NetworkProxy(layout.getPeerAddresses(layout.nodeCount() + 1));
+    proxy = new NetworkProxy(layout.getPeerAddresses(layout.nodeCount() + 1), layout::getLinkDelay);
     spareNode = createNode(launcher, layout, layout.nodeCount());
     nodes =
         IntStream.range(0, layout.nodeCount())
@@ -109,6 +124,13 @@ public final class LocalCluster implements AutoCloseable {
     HttpRequest.Builder init =
         createPost("/v1/cluster/init", "{\"nodeCount\":" + nodes.size() + "}");
     waitUntil("the cluster is initialized", () -> !fetchJson(init).isMissingNode() || isHealthy());
+    if (layout.hasRegions()) {
+      ObjectNode placement = MAPPER.createObjectNode();
+      placement.put("replicationFactor", nodes.size() < 5 ? 3 : 5);
+      REGION_NAMES.forEach(placement.putArray("leaderRegions")::add);
+      HttpRequest.Builder change = createPost("/v1/cluster/placement", placement.toString());
+      waitUntil("the placement is changed", () -> !fetchJson(change).isMissingNode());
+    }
     waitUntilHealthy();
   }
 
@@ -291,6 +313,9 @@ public final class LocalCluster implements AutoCloseable {
             "--listen=" + (layout.proxied() ? PROXIED_HOST : HOST),
             "--advertise=" + HOST,
             "--seeds=" + String.join(",", layout.getPeerAddresses(layout.nodeCount()))));
+    if (layout.hasRegions()) {
+      arguments.add("--region=" + REGION_NAMES.get(getZone(index)));
+    }
     if (layout.hasZones()) {
       arguments.add("--zone=zone" + getZone(index));
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
@@ -38,14 +39,21 @@ final class NetworkProxy implements Closeable {
   }
 
   private final List<String> peerAddresses;
+  private final BiFunction<Integer, Integer, Duration> getLinkDelay;
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<ProxiedConnection> connections = ConcurrentHashMap.newKeySet();
   private BiPredicate<Integer, Integer> blockedLinks = (_, _) -> false;
   private boolean heldTraffic;
   private volatile SlowLink slowLink = SlowLink.NONE;
 
-  /** {@code peerAddresses} has the advertised peer address of each node, by node index. */
-  NetworkProxy(List<String> peerAddresses) {
+  /**
+   * Creates a proxy that forwards no port yet.
+   *
+   * @param peerAddresses the advertised peer address of each node, by node index
+   * @param getLinkDelay returns the one-way delay between an initiator and a node
+   */
+  NetworkProxy(List<String> peerAddresses, BiFunction<Integer, Integer, Duration> getLinkDelay) {
+    this.getLinkDelay = getLinkDelay;
     this.peerAddresses = peerAddresses;
   }
 
@@ -148,20 +156,38 @@ final class NetworkProxy implements Closeable {
     void copyBytes(Socket source, Socket destination, boolean fromInitiator) {
       byte[] buffer = new byte[BUFFER_BYTES];
       try (destination) {
-        for (int length = 0; length >= 0; ) {
-          destination.getOutputStream().write(buffer, 0, length);
-          length = readBytes(source, buffer);
-          delayIfSlow(length);
-          if (fromInitiator) {
-            identifyInitiator(buffer, length);
-            waitUntilOpen(initiator, acceptor);
-          } else {
-            waitUntilOpen(acceptor, initiator);
+        int length = readWhenOpen(source, buffer, fromInitiator);
+        Duration delay = getLinkDelay.apply(initiator, acceptor);
+        if (delay.isZero()) {
+          for (; length >= 0; length = readWhenOpen(source, buffer, fromInitiator)) {
+            destination.getOutputStream().write(buffer, 0, length);
           }
+          return;
+        }
+        var line = new DelayLine(destination, delay);
+        try {
+          for (; length >= 0; length = readWhenOpen(source, buffer, fromInitiator)) {
+            line.writeBytes(buffer, length);
+          }
+        } finally {
+          line.endStream();
         }
       } catch (IOException | InterruptedException _) {
         // The destination is gone. The opposite direction closes the source.
       }
+    }
+
+    private int readWhenOpen(Socket source, byte[] buffer, boolean fromInitiator)
+        throws InterruptedException {
+      int length = readBytes(source, buffer);
+      delayIfSlow(length);
+      if (fromInitiator) {
+        identifyInitiator(buffer, length);
+        waitUntilOpen(initiator, acceptor);
+      } else {
+        waitUntilOpen(acceptor, initiator);
+      }
+      return length;
     }
 
     private void delayIfSlow(int length) throws InterruptedException {

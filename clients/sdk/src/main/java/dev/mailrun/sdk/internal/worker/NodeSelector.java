@@ -1,5 +1,7 @@
 package dev.mailrun.sdk.internal.worker;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
@@ -25,6 +27,7 @@ import java.util.random.RandomGenerator;
 final class NodeSelector {
   static final int MAX_NODES_FOR_FULL_ATTACHMENT = 16;
   static final int SUBSET_SIZE = 4;
+  static final int MIN_LEADING_NODES = 2;
   static final int MIN_RESPONSIVE_NODES = 2;
   static final int MAX_WORKERS_PER_NODE = 64;
   static final int MIN_WORKERS_PER_NODE = 16;
@@ -53,6 +56,11 @@ final class NodeSelector {
   private final SequencedMap<String, RequestedNode> requestedNodes = new LinkedHashMap<>();
   private List<String> candidates = List.of();
 
+  /** The preferred leaders, if the cluster has leader regions. Only they have tasks. */
+  private Set<String> leaderAddresses = Set.of();
+
+  private boolean spansRegions;
+
   NodeSelector(List<String> seedAddresses, RandomGenerator random) {
     this.random = random;
     this.seeds = new ArrayList<>(seedAddresses);
@@ -68,6 +76,8 @@ final class NodeSelector {
             .map(NodeInfo::getClientAddress)
             .distinct()
             .toList();
+    spansRegions = map.getNodesList().stream().map(NodeInfo::getRegion).distinct().count() > 1;
+    leaderAddresses = map.getLeaderRegionsCount() == 0 ? Set.of() : listLeaderAddresses(map);
     subset.retainAll(new LinkedHashSet<>(candidates));
     if (isSmall) {
       omitted.retainAll(subset);
@@ -75,6 +85,19 @@ final class NodeSelector {
       omitted.clear();
     }
     fillSubset();
+  }
+
+  boolean spansRegions() {
+    return spansRegions;
+  }
+
+  private static Set<String> listLeaderAddresses(ClusterMap map) {
+    Set<Integer> leaderIds =
+        map.getPartitionsList().stream().map(p -> p.getReplicaNodeIds(0)).collect(toSet());
+    return map.getNodesList().stream()
+        .filter(node -> leaderIds.contains(node.getId()))
+        .map(NodeInfo::getClientAddress)
+        .collect(toSet());
   }
 
   /**
@@ -177,5 +200,12 @@ final class NodeSelector {
         subset.add(address);
       }
     }
+    // The other nodes stay, since they take over if the leaders' region is lost.
+    long leaderCount = subset.stream().filter(leaderAddresses::contains).count();
+    shuffled.stream()
+        .filter(address -> leaderAddresses.contains(address) && !subset.contains(address))
+        .limit(Math.max(0, MIN_LEADING_NODES - leaderCount))
+        .toList()
+        .forEach(subset::add);
   }
 }

@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
@@ -55,6 +56,9 @@ final class NodeSession implements NodeConnection.Listener {
 
     /** Called once. {@code failure} is null if the session was retiring. */
     void onSessionClosed(NodeSession session, @Nullable String failure);
+
+    /** Returns whether the nodes are in several regions, and so prefer the nearest workers. */
+    boolean spansRegions();
   }
 
   final NodeDemand demand = new NodeDemand();
@@ -64,6 +68,7 @@ final class NodeSession implements NodeConnection.Listener {
   private final CreditBalance taskCredits = new CreditBalance();
   private final CreditBalance byteCredits = new CreditBalance();
   private final ArrivalClock arrivalClock = new ArrivalClock();
+  private int reportedRoundTripMillis = Integer.MAX_VALUE;
   private final long dialNanos;
   private volatile long leaseEndNanos;
   private double capacityShare;
@@ -368,12 +373,21 @@ final class NodeSession implements NodeConnection.Listener {
     silentTickCount = 0;
     if (frame.hasAcknowledgedNanos()) {
       leaseEndNanos = frame.getAcknowledgedNanos() + LEASE_NANOS;
+      recordRoundTrip(loop.getNanoTime() - frame.getAcknowledgedNanos());
     }
     if (!accepted && connection.isReady()) {
       accepted = true;
       listener.onSessionReady(this);
     }
     listener.onNodeFrame(this, frame);
+  }
+
+  private void recordRoundTrip(long nanos) {
+    int millis = Math.clamp(NANOSECONDS.toMillis(nanos), 1, Integer.MAX_VALUE);
+    if (millis < reportedRoundTripMillis && listener.spansRegions()) {
+      reportedRoundTripMillis = millis;
+      connection.editNextFrame().setRoundTripMillis(millis);
+    }
   }
 
   @Override

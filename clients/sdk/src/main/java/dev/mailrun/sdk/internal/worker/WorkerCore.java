@@ -332,6 +332,11 @@ public final class WorkerCore {
 
   private final class SessionListener implements NodeSession.Listener {
     @Override
+    public boolean spansRegions() {
+      return selector.spansRegions();
+    }
+
+    @Override
     public void onSessionReady(NodeSession session) {
       if (onAttached != null) {
         onAttached.run();

@@ -43,6 +43,21 @@ final class NodeSelectorTest {
         .doesNotContain(failedAddress);
   }
 
+  @Test
+  void attachesToLeadersOfALargeClusterWithLeaderRegions() {
+    var map = ClusterMap.newBuilder().addLeaderRegions("east");
+    for (int id = 1; id <= 1000; id++) {
+      map.addNodesBuilder().setId(id).setClientAddress("node:" + id);
+    }
+    List.of(7, 8).forEach(id -> map.addPartitionsBuilder().addReplicaNodeIds(id));
+
+    selector.setMap(map.build());
+
+    assertThat(selector.select(Set.of("node:7"), 0))
+        .contains("node:7", "node:8")
+        .hasSize(NodeSelector.SUBSET_SIZE + NodeSelector.MIN_LEADING_NODES);
+  }
+
   /** Lets the subset settle while every node except {@code deadAddresses} has as many workers. */
   private Set<String> settleSubset(int workerCount, Set<String> deadAddresses) {
     Set<String> selected = Set.of();
