@@ -7,6 +7,9 @@ public final class StepFailures {
   public static final String CRASH_TYPE = "StepCrash";
   public static final String WITHDRAWAL_TYPE = "StepNotStarted";
 
+  /** Replaces the attempts that a reset has discarded. */
+  public static final String RESET_TYPE = "StepReset";
+
   private StepFailures() {}
 
   /** Returns whether {@code entry} counts toward {@code maxAttempts}. */
@@ -15,6 +18,7 @@ public final class StepFailures {
     return !type.equals(INTERRUPTION_TYPE)
         && !type.equals(CANCELLATION_TYPE)
         && !type.equals(CRASH_TYPE)
-        && !type.equals(WITHDRAWAL_TYPE);
+        && !type.equals(WITHDRAWAL_TYPE)
+        && !type.equals(RESET_TYPE);
   }
 }

@@ -12,8 +12,8 @@ import dev.mailrun.cli.client.HistoryCommand;
 import dev.mailrun.cli.client.KeyCommand;
 import dev.mailrun.cli.client.ListCommand;
 import dev.mailrun.cli.client.ReplyCommand;
+import dev.mailrun.cli.client.ResetCommand;
 import dev.mailrun.cli.client.RestoreCommand;
-import dev.mailrun.cli.client.ResumeCommand;
 import dev.mailrun.cli.client.RunActionCommand;
 import dev.mailrun.cli.client.SendBatchCommand;
 import dev.mailrun.cli.client.SendCommand;
@@ -74,7 +74,8 @@ public final class Main {
           new Subcommand("history", HistoryCommand.class),
           new Subcommand("cancel", RunActionCommand.Cancel.class),
           new Subcommand("terminate", RunActionCommand.Terminate.class),
-          new Subcommand("resume", ResumeCommand.class),
+          new Subcommand("resume", RunActionCommand.Resume.class),
+          new Subcommand("reset", ResetCommand.class),
           new Subcommand("timeouts", TimeoutsCommand.class),
           new Subcommand("versions", VersionsCommand.class),
           new Subcommand("list", ListCommand.class),

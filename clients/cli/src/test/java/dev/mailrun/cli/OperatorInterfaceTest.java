@@ -10,6 +10,7 @@ import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.protocol.HistoryEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -95,6 +96,79 @@ class OperatorInterfaceTest {
     assertThat(run("count", "--label=customer:acme", "--retrying-step=a")).isEqualTo("0");
     assertThat(cluster.runCommand("start", "labelled-3", "idle", "--label=acme").exitCode())
         .isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
+  void commandsRepairRunsByFilter() throws Exception {
+    String filter = "--label=deploy:bad";
+    String step = "{'op':'step','name':'book','failUntil':%d}".formatted(Long.MAX_VALUE);
+    for (String runId : List.of("bad-1", "bad-2", "bad-3")) {
+      String first =
+          runId.equals("bad-3")
+              ? "{'op':'step','name':'charge'}"
+              : "{'op':'claimKey','key':'%s'}".formatted(runId);
+      run(
+          "start",
+          runId,
+          "script",
+          "{'operations':[%s,%s]}".formatted(first, step).replace('\'', '"'),
+          filter);
+      run("describe", runId, "--wait=60s");
+    }
+    JsonNode failed = cluster.runCommand("describe", "bad-1", "--json").json();
+
+    assertThat(run("reset", filter, "--dry-run")).startsWith("Dry run. Runs that would change: 3");
+    assertThat(run("reset", "bad-1", "--dry-run")).isEqualTo("Would reset bad-1 to position 1");
+    assertThat(run("describe", "bad-1")).doesNotContain("Resets");
+    Result partial = cluster.runCommand("reset", filter, "--position=0");
+    assertThat(partial.exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(partial.output())
+        .contains(
+            "Reset runs: 2", "Refused: 1", "the completed step \"charge\"; set force", "bad-3");
+    assertThat(run("describe", "bad-1", "--wait=60s")).contains("failed", "1 to position 0");
+    assertThat(run("history", "bad-1", "--reset=1")).contains("claim bad-1", "book");
+    String stale =
+        "{\"instanceId\": %s, \"closedAt\": %s}"
+            .formatted(failed.get("instanceId"), failed.get("closedAt"));
+    assertThat(http.post("/v1/runs/bad-1/reset", stale).json().toString())
+        .contains("reset_refused", "closedAt");
+    assertThat(run("reset", "bad-1", "--new-idempotency-keys"))
+        .isEqualTo("Reset bad-1 to position 1");
+
+    run("start", "idle-1", "idle", filter);
+    run("start", "idle-2", "idle", filter);
+    assertThat(run("count", filter, "--workflow=idle", "--lacks-version=a:b:1")).isEqualTo("2");
+    assertThat(run("count", filter, "--needs-version-call=a")).isEqualTo("0");
+    assertThat(run("timeouts", "hold", filter, "--workflow=idle")).isEqualTo("Held runs: 2");
+    assertThat(run("describe", "idle-2")).contains("held for this run");
+    assertThat(run("terminate", filter, "--workflow=idle", "--dry-run"))
+        .contains("would change: 2");
+    assertThat(run("cancel", filter, "--workflow=idle", "--rate=10"))
+        .isEqualTo("Cancelling runs: 2");
+    assertThat(run("terminate", filter, "--workflow=idle")).isEqualTo("Terminated runs: 2");
+    assertThat(run("terminate", filter, "--workflow=idle")).isEqualTo("Terminated runs: 0");
+    assertThat(cluster.runCommand("terminate").exitCode()).isEqualTo(ExitCode.USAGE);
+    assertThat(cluster.runCommand("terminate", "idle-1", filter).exitCode())
+        .isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
+  void invalidBatchOfRunsIsRefusedWhole() throws Exception {
+    run("start", "spared", "idle");
+    String valid = "{'runId':'spared'}";
+    for (String runs :
+        List.of(
+            "[]",
+            "null",
+            valid,
+            "[" + valid + ",1]",
+            "[" + valid + ",{}]",
+            "[" + valid + ",{'runId':'a','force':true}]",
+            Collections.nCopies(1_001, valid).toString())) {
+      String body = ("{'runs':" + runs + "}").replace('\'', '"');
+      assertThat(http.post("/v1/run-batches/terminate", body).status()).as(runs).isEqualTo(400);
+    }
+    assertThat(run("terminate", "spared")).isEqualTo("Terminated spared");
   }
 
   @Test
@@ -287,6 +361,12 @@ class OperatorInterfaceTest {
     contract.check(http.requestWithRetry("PUT", "/v1/cluster/versions/a", "{\"version\": 1}"), 409);
     contract.check(http.requestWithRetry("DELETE", "/v1/cluster/versions", ""), 200);
     contract.check(http.post("/v1/runs/api/resume", ""), 202);
+    contract.check(http.post("/v1/runs/api/reset", "{\"dryRun\": true}"), 409);
+    for (String action :
+        List.of("reset", "cancel", "terminate", "resume", "timeouts/hold", "timeouts/release")) {
+      contract.check(
+          http.post("/v1/run-batches/" + action, "{\"runs\": [{\"runId\": \"absent\"}]}"), 200);
+    }
     contract.check(http.post("/v1/runs/api/terminate", "{\"reason\": \"test\"}"), 202);
     contract.check(http.post("/v1/runs/api/cancel", ""), 409);
     for (String path :

@@ -28,7 +28,9 @@ public enum ErrorCode {
   UNAVAILABLE,
   DISK_FULL,
   /** The key has neither a holder nor a subscriber. */
-  KEY_NOT_FOUND;
+  KEY_NOT_FOUND,
+  /** The run cannot be reset, or not without {@link ResetOptions#withForce}. See the message. */
+  RESET_REFUSED;
 
   /** Returns whether the cause is temporary, so that the same request may succeed later. */
   public boolean isRetryable() {

@@ -321,7 +321,32 @@ public final class MailrunClient implements AutoCloseable {
         createCommand(runId).setTerminate(TerminateRun.newBuilder().setReason(reason)));
   }
 
-  /** Makes a parked run try its handler again, and ends the backoff of a failed step. */
+  /**
+   * Reopens a failed run, and discards its history from the failed step or a given position on.
+   * Events that were read there become unread, and the run's dead letters are withdrawn.
+   *
+   * @return the first discarded history position
+   * @throws RequestRefusedException with {@link ErrorCode#RESET_REFUSED} and the reason
+   */
+  public int reset(String runId, ResetOptions options) {
+    var reset = options.createRequest().setRequestToken(ThreadLocalRandom.current().nextLong() | 1);
+    CommandResult result = execute(createCommand(runId).setReset(reset).build());
+    Commands.requireOk(result.getCode(), result.getMessage());
+    return result.getResetPosition();
+  }
+
+  /** Returns the entries that a reset has discarded. {@link RunInfo#resets} has its number. */
+  public Stream<HistoryItem> readDiscardedHistory(String runId, int resetNumber) {
+    if (resetNumber < 1) {
+      throw new IllegalArgumentException("resetNumber must be at least 1, but is " + resetNumber);
+    }
+    return reader.readHistory(runId, resetNumber);
+  }
+
+  /**
+   * Makes a parked run try its handler again, and ends the backoff of a failed step. If the run has
+   * parked in place of failing, its failed step gets new attempts.
+   */
   public void resume(String runId) {
     executeAndRequireOk(createCommand(runId).setResume(ResumeRun.getDefaultInstance()));
   }
@@ -398,7 +423,7 @@ public final class MailrunClient implements AutoCloseable {
    * pages.
    */
   public Stream<HistoryItem> readHistory(String runId) {
-    return reader.readHistory(runId);
+    return reader.readHistory(runId, 0);
   }
 
   /** Lists the matching runs of the whole cluster, in no particular order. */

@@ -1,6 +1,7 @@
 package dev.mailrun.sdk;
 
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.NamedNumber;
 import java.time.Instant;
 
 /**
@@ -64,6 +65,26 @@ public final class RunFilter {
   /** Selects the runs whose wait for an event or a child is still open after its deadline. */
   public RunFilter withOverdueWait() {
     return new RunFilter(toProto().setOverdue(true));
+  }
+
+  /**
+   * Selects the open runs that have not recorded {@code version} or a later one for {@code
+   * changeId}. Those that started before its rollout ended may need the old branch.
+   */
+  public RunFilter withLackedVersion(String changeId, int version) {
+    if (version < 1) {
+      throw new IllegalArgumentException("version must be at least 1, but is " + version);
+    }
+    var lacked =
+        NamedNumber.newBuilder()
+            .setName(Names.requireValid("changeId", changeId))
+            .setNumber(version);
+    return new RunFilter(toProto().setLacksVersion(lacked));
+  }
+
+  /** Selects the open runs that would park on code without a call for {@code changeId}. */
+  public RunFilter withNeededVersionCall(String changeId) {
+    return new RunFilter(toProto().setNeedsVersionCall(Names.requireValid("changeId", changeId)));
   }
 
   ListRuns.Builder toProto() {

@@ -19,6 +19,7 @@ import java.util.Optional;
  * @param eventCount the number of accepted events, which is also the highest sequence
  * @param noWorker the run is open, and no worker has hosted its workflow for a few seconds
  * @param headers those of the start. They are present whenever the input would be
+ * @param resets the last resets, oldest first, for as long as their discarded entries are retained
  */
 public record RunInfo(
     String runId,
@@ -40,7 +41,8 @@ public record RunInfo(
     Map<String, String> labels,
     Optional<RetryingStepInfo> retryingStep,
     boolean noWorker,
-    Map<String, String> headers) {
+    Map<String, String> headers,
+    List<ResetInfo> resets) {
 
   static RunInfo fromProto(RunDescription run) {
     return new RunInfo(
@@ -68,7 +70,8 @@ public record RunInfo(
             ? Optional.of(RetryingStepInfo.fromProto(run.getRetryingStep()))
             : Optional.empty(),
         run.getNoWorker(),
-        HeaderMaps.getHeaders(run.getInput()));
+        HeaderMaps.getHeaders(run.getInput()),
+        run.getResetsList().stream().map(ResetInfo::fromProto).toList());
   }
 
   /** A start with headers and no input has an empty payload that only carries them. */

@@ -141,8 +141,12 @@ final class RunReader {
         .map(EventInfo::fromProto);
   }
 
-  Stream<HistoryItem> readHistory(String runId) {
-    var firstPage = ReadHistory.newBuilder().setLimit(PAGE_SIZE).setIncludePayloads(true);
+  Stream<HistoryItem> readHistory(String runId, int resetNumber) {
+    var firstPage =
+        ReadHistory.newBuilder()
+            .setResetNumber(resetNumber)
+            .setLimit(PAGE_SIZE)
+            .setIncludePayloads(true);
     var firstRun = new AtomicReference<RunDescription>();
     return streamPages(
         createQuery(runId).setReadHistory(firstPage),
@@ -262,6 +266,7 @@ final class RunReader {
   private static void requireSameHistory(RunDescription first, RunDescription current) {
     if (current.getInstanceId() != first.getInstanceId()
         || current.getGeneration() != first.getGeneration()
+        || current.getResetCount() != first.getResetCount()
         || current.getHistoryPurged() != first.getHistoryPurged()) {
       throw new RequestRefusedException(
           ErrorCode.UNAVAILABLE,

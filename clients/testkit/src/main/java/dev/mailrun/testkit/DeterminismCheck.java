@@ -30,7 +30,7 @@ record DeterminismCheck(WorkflowDefinition<?> workflow, HandlerEnvironment envir
     Decision decision =
         InlineExecution.runHandler(
             trace.instrumentWorkflow(workflow), environment, task, history, reachedStep, true);
-    if (decision.commands().stream().noneMatch(Command::hasFailTask)) {
+    if (decision.commands().stream().noneMatch(InlineExecution::isTaskFailure)) {
       List<HistoryEntry> newEntries =
           decision.commands().stream()
               .flatMap(command -> command.getCommit().getEntriesList().stream())
@@ -59,7 +59,7 @@ record DeterminismCheck(WorkflowDefinition<?> workflow, HandlerEnvironment envir
             false);
     compareCalls(expected.getCalls(skipsNewScopes), actual.getCalls(skipsNewScopes));
     for (Command command : decision.commands()) {
-      if (command.hasFailTask() && !actual.isStopped()) {
+      if (InlineExecution.isTaskFailure(command) && !actual.isStopped()) {
         throw InlineExecution.createFailureError(command);
       }
     }

@@ -103,7 +103,7 @@ public final class HistoryReplayer {
     Decision decision = runHandler(workflow, run, history);
     boolean isIgnored = ignoresLaterFailure && decision.resumePosition() >= history.length();
     for (Command command : decision.commands()) {
-      if (command.hasFailTask() && !isIgnored) {
+      if (InlineExecution.isTaskFailure(command) && !isIgnored) {
         throw InlineExecution.createFailureError(command);
       }
     }

@@ -40,6 +40,11 @@ final class InlineExecution implements TaskOwner {
     return requireNonNull(owner.decision);
   }
 
+  /** Returns whether {@code command} fails a task, other than for {@code parkOnFailure}. */
+  static boolean isTaskFailure(Command command) {
+    return command.hasFailTask() && !command.getFailTask().getReplacesFailure();
+  }
+
   /** Describes a {@link FailTask} command. */
   static AssertionError createFailureError(Command command) {
     Failure cause = command.getFailTask().getCause();

@@ -1,6 +1,7 @@
 package dev.mailrun.testkit;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
 import dev.mailrun.engine.outbox.Delivery;
@@ -50,6 +51,11 @@ final class LocalNode implements RequestSession {
     CommandResult result = partition.apply(command);
     while (command.hasResendDeadLetter() && result.getCode() == RESULT_CODE_OK) {
       deliverMessage(command.getRunId());
+      result = partition.apply(command);
+    }
+    while (command.hasReset() && result.getCode() == RESULT_CODE_QUEUED) {
+      deliverMessage(command.getRunId());
+      partition.serveDueKeys();
       result = partition.apply(command);
     }
     return result;

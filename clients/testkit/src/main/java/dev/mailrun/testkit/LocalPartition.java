@@ -139,6 +139,17 @@ final class LocalPartition {
     return callPinned(runId, run -> requireNonNull(engine.getNextDelivery(run)));
   }
 
+  /** Serves each key whose work is due, once. */
+  void serveDueKeys() {
+    dueWork.stream()
+        .filter(work -> work.index() == Table.KEYS)
+        .map(DueWork::runId)
+        .distinct()
+        .filter(recordId -> callPinned(recordId, key -> key.getDueTime(Table.KEYS)) <= time)
+        .toList()
+        .forEach(this::serveKey);
+  }
+
   /** Makes the next deliveries of a key, or else does its maintenance. */
   void serveKey(String recordId) {
     List<KeyDelivery> deliveries =

@@ -120,7 +120,7 @@ final class LocalWorker {
   }
 
   private void checkSuccess(Command command, CommandResult result) {
-    if (command.hasFailTask() && !allowsTaskFailures) {
+    if (InlineExecution.isTaskFailure(command) && !allowsTaskFailures) {
       throw InlineExecution.createFailureError(command);
     }
     // A task is lost if one of its own steps terminates the run.

@@ -1,5 +1,7 @@
 package dev.mailrun.testkit;
 
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.MailrunClient;
@@ -80,7 +82,7 @@ public final class TestEnvironment {
             worker.register(workflow);
             client
                 .listRuns(RunFilter.ALL.withState(RunState.PARKED).withWorkflow(workflow.name()))
-                .forEach(run -> client.resume(run.runId()));
+                .forEach(run -> retryHandler(run.runId()));
           }
           node.retryDeferredTasks();
         });
@@ -134,6 +136,11 @@ public final class TestEnvironment {
   /** Returns the history of a run as the JSON that {@link HistoryReplayer} reads. */
   public String exportHistory(String runId) {
     return node.readHistory(runId).toJson();
+  }
+
+  private void retryHandler(String runId) {
+    var resume = ResumeRun.newBuilder().setKeepsFailedStep(true);
+    partition.apply(Command.newBuilder().setRunId(runId).setResume(resume).build());
   }
 
   LocalPartition getPartition() {

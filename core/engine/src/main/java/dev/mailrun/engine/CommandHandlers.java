@@ -13,6 +13,7 @@ import dev.mailrun.engine.key.MaintainKeyHandler;
 import dev.mailrun.engine.lifecycle.CancelHandler;
 import dev.mailrun.engine.lifecycle.TerminateHandler;
 import dev.mailrun.engine.outbox.CompleteDeliveryHandler;
+import dev.mailrun.engine.reset.ResetHandler;
 import dev.mailrun.engine.restore.RestoreHandler;
 import dev.mailrun.engine.retention.PurgeHandler;
 import dev.mailrun.engine.send.DeliverKeyEventsHandler;
@@ -46,6 +47,7 @@ public final class CommandHandlers {
       case CANCEL -> new CancelHandler();
       case TERMINATE -> new TerminateHandler();
       case RESUME -> new ResumeHandler();
+      case RESET -> new ResetHandler();
       case SET_TIMEOUT_HOLD -> new TimeoutHoldHandler();
       case ACKNOWLEDGE_DEAD_LETTER -> new AcknowledgeHandler();
       case RESEND_DEAD_LETTER -> new ResendHandler();

@@ -95,7 +95,7 @@ public record TestRun(TestPartition partition, String runId) {
     RunDescription run = describe();
     return commit
         .setInstanceId(run.getInstanceId())
-        .setGeneration(run.getGeneration())
+        .setGeneration(run.getGeneration() + run.getResetCount())
         .setPosition(run.getHistoryLength());
   }
 
@@ -164,7 +164,7 @@ public record TestRun(TestPartition partition, String runId) {
             .setFailTask(
                 FailTask.newBuilder()
                     .setInstanceId(run.getInstanceId())
-                    .setGeneration(run.getGeneration())
+                    .setGeneration(run.getGeneration() + run.getResetCount())
                     .setPosition(run.getHistoryLength())
                     .setCause(Failure.newBuilder().setMessage("handler crashed"))
                     .setPark(park)));

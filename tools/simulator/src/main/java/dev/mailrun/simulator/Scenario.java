@@ -76,10 +76,12 @@ enum Scenario {
   REPLIES(ReplyScenario::run, ReplyScenario::drawShape),
   EVENT_DEADLINES(EventDeadlineScenario::run),
   CHILD_POLICIES(ChildPolicyScenario::run),
+  RESETS(ResetScenario::run),
   RESTORE(RestoreScenario::run),
   BACKED_UP_MOVES(ContinuousBackupScenario.wrap(RandomScenarios::runReconfiguration)),
   BACKED_UP_KEYS(
       ContinuousBackupScenario.wrap(KeyScenarios::runWithFaults), KeyScenarios::drawShape),
+  BACKED_UP_RESETS(ContinuousBackupScenario.wrap(ResetScenario::run)),
   BACKED_UP_LABELS(ContinuousBackupScenario.wrap(LabelScenario::run)),
   BACKED_UP_REPLIES(ContinuousBackupScenario.wrap(ReplyScenario::run), ReplyScenario::drawShape),
   BACKED_UP_ARCHIVE(
@@ -132,6 +134,7 @@ enum Scenario {
                       scenario ->
                           !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
+                  .filter(scenario -> scenario != RESETS)
                   .filter(scenario -> scenario != ZONE_RETURN && scenario != ZONE_OVERLOAD)
                   .filter(
                       scenario ->

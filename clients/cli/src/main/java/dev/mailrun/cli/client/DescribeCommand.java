@@ -49,6 +49,7 @@ public final class DescribeCommand extends ClientCommand {
         .add("Loops", DescribeCommand::formatLoops)
         .add("Result", run -> formatJson(run, "result"))
         .add("Failure", DescribeCommand::formatFailure)
+        .add("Resets", DescribeCommand::formatResets)
         .addField("Parent", "parentRunId")
         .addField("Follow-up", "followUpRunId")
         .printRecord(output, answer);
@@ -107,6 +108,20 @@ public final class DescribeCommand extends ClientCommand {
           key.path("key").asText() + (key.path("subscription").asBoolean() ? " (subscribed)" : ""));
     }
     return keys.toString();
+  }
+
+  private static String formatResets(JsonNode run) {
+    return run.path("resets")
+        .valueStream()
+        .map(
+            reset ->
+                "%s to position %s at %s%s"
+                    .formatted(
+                        reset.path("number"),
+                        reset.path("position"),
+                        Columns.formatTime(reset.path("resetAt")),
+                        reset.path("forced").asBoolean() ? ", forced" : ""))
+        .collect(Collectors.joining("; "));
   }
 
   private static String formatLoops(JsonNode run) {

@@ -3,6 +3,7 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -11,7 +12,9 @@ import picocli.CommandLine.Parameters;
 /** {@code mailrun history}. */
 @Command(description = "Show a run's waits and steps with their outcomes.")
 public final class HistoryCommand extends ClientCommand {
-  private static final String[] IDENTITY_FIELDS = {"startedAt", "generation", "historyPurged"};
+  private static final String[] IDENTITY_FIELDS = {
+    "startedAt", "generation", "resetCount", "historyPurged"
+  };
   private static final String PURGED_MESSAGE = "The history has passed its retention period";
 
   @Parameters(paramLabel = "RUN_ID")
@@ -25,12 +28,20 @@ public final class HistoryCommand extends ClientCommand {
       description = "Print the whole history as JSON for the test kit's replayer.")
   private boolean export;
 
+  @Option(
+      names = "--reset",
+      paramLabel = "NUMBER",
+      description = "Show the entries that this reset has discarded. 'describe' lists the resets.")
+  private @Nullable Integer resetNumber;
+
   @Mixin private PageReader pages = new PageReader();
 
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
     ApiRequest request =
-        ApiRequest.of("GET", "v1", "runs", runId, "history").withParameter("payloads", payloads);
+        ApiRequest.of("GET", "v1", "runs", runId, "history")
+            .withParameter("payloads", payloads)
+            .withParameter("reset", resetNumber);
     if (!export) {
       return pages.readPages(client, request, "entries", IDENTITY_FIELDS);
     }

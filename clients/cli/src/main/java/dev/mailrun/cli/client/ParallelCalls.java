@@ -32,13 +32,18 @@ final class ParallelCalls {
         }
         return results;
       } catch (ExecutionException e) {
-        if (e.getCause() instanceof RuntimeException unchecked) {
-          throw unchecked;
-        }
-        throw e.getCause() instanceof IOException checked ? checked : new IOException(e);
+        throw unwrapFailure(e);
       } finally {
         executor.shutdownNow();
       }
     }
+  }
+
+  /** Returns the cause of {@code failure}, or throws it if it is unchecked. */
+  static IOException unwrapFailure(ExecutionException failure) {
+    if (failure.getCause() instanceof RuntimeException unchecked) {
+      throw unchecked;
+    }
+    return failure.getCause() instanceof IOException checked ? checked : new IOException(failure);
   }
 }

@@ -59,11 +59,44 @@ final class RunFilterOptions {
       description = "The greatest time since the run closed.")
   private @Nullable Duration maxClosedAge;
 
+  @Option(
+      names = "--lacks-version",
+      paramLabel = "CHANGE:VERSION",
+      description = "Only open runs that have not recorded this version or a later one.")
+  private @Nullable String lacksVersion;
+
+  @Option(
+      names = "--needs-version-call",
+      paramLabel = "CHANGE",
+      description = "Only open runs that would park on code without a call for this change.")
+  private @Nullable String needsVersionCall;
+
+  boolean isEmpty() {
+    ApiRequest request = ApiRequest.of("GET");
+    return addParameters(request)
+        .target()
+        .equals(new RunFilterOptions().addParameters(request).target());
+  }
+
+  boolean selectsRetryingStep() {
+    return retryingStep != null;
+  }
+
+  /** Returns one listing for the given status, or else for each of {@code defaultStatuses}. */
+  List<ApiRequest> createListings(List<String> defaultStatuses) {
+    ApiRequest listing = addParameters(ApiRequest.of("GET", "v1", "runs"));
+    return status != null
+        ? List.of(listing)
+        : defaultStatuses.stream().map(name -> listing.withParameter("status", name)).toList();
+  }
+
   /** Returns {@code request} with the filter as its query parameters. */
   ApiRequest addParameters(ApiRequest request) {
     ApiRequest filtered =
         request
             .withParameter("status", status)
+            .withParameter("lacksVersion", lacksVersion)
+            .withParameter("needsVersionCall", needsVersionCall)
             .withParameter("workflow", workflow)
             .withParameter("overdue", overdue)
             .withParameter("waitingFor", waitingFor)

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpExchange;
 import dev.mailrun.cli.TestCluster;
 import dev.mailrun.cli.TestInstallation;
 import dev.mailrun.cli.common.ExitCode;
@@ -14,10 +13,10 @@ import java.io.File;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -78,7 +77,7 @@ class ApiClientTest extends ScriptedServerTestBase {
   }
 
   @Test
-  void resumesTheRunsOfAPageConcurrentlyAndSkipsClosedOnes() {
+  void resumesRunsInBatchesSkipsClosedOnesAndRepeatsOnlyOverloadedOnes() {
     server.createContext(
         "/v1/runs",
         exchange ->
@@ -88,21 +87,24 @@ class ApiClientTest extends ScriptedServerTestBase {
                 exchange.getRequestURI().getQuery().contains("pageToken=second")
                     ? "{" + formatRuns("c", "closed") + "}"
                     : "{" + formatRuns("a", "b") + ",\"nextPageToken\":\"second\"}"));
-    var openRequests = new ArrayList<HttpExchange>();
+    var bodies = new CopyOnWriteArrayList<String>();
     server.createContext(
-        "/v1/runs/",
+        "/v1/run-batches/resume",
         exchange -> {
-          openRequests.add(exchange);
-          if (openRequests.size() == 2) {
-            for (HttpExchange request : openRequests) {
-              boolean closed = request.getRequestURI().getPath().equals("/v1/runs/closed/resume");
-              sendJson(request, closed ? 409 : 200, closed ? "{\"code\":\"run_closed\"}" : "{}");
-            }
-            openRequests.clear();
-          }
+          String body =
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+          bodies.add(body);
+          String second =
+              body.contains("closed")
+                  ? "{\"status\":409,\"code\":\"run_closed\"}"
+                  : "{\"status\":429,\"code\":\"overloaded\"}";
+          sendJson(exchange, 200, "{\"results\":[{\"status\":202}," + second + "]}");
         });
     var result = TestCluster.runInProcess("resume", "--all", "--url=" + url);
-    assertThat(result.output()).as(result.error()).isEqualToIgnoringNewLines("Resumed runs: 3");
+    assertThat(result.output().lines())
+        .as(result.error())
+        .containsExactly("Resumed runs: 3", "Closed meanwhile, or with nothing to change: 1");
+    assertThat(bodies).hasSize(3).contains("{\"runs\":[{\"runId\":\"b\"}]}");
   }
 
   @Test

@@ -297,7 +297,8 @@ public interface WorkflowContext {
 
   /**
    * Replaces {@link #getVersion} once no open run has a version below {@code version}. The call can
-   * itself be removed once no open run has passed this point under {@code getVersion}.
+   * itself be removed once no open run has passed this point under {@code getVersion}. {@code
+   * RunFilter.withLackedVersion} and {@code withNeededVersionCall} list those runs.
    */
   void retireVersion(String changeId, int version);
 

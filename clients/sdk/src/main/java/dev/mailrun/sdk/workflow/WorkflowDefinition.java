@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param discardedEventNames the event names that are discarded if unread
  * @param codec converts the input, events, step results and result
  * @param assumptions tests, by its ID, whether each assumption is true of a run
+ * @param parksOnFailure whether a run that would fail is parked instead
  * @param <I> the input type
  */
 public record WorkflowDefinition<I>(
@@ -29,7 +30,8 @@ public record WorkflowDefinition<I>(
     @Nullable String followUpWorkflow,
     List<String> discardedEventNames,
     PayloadCodec codec,
-    Map<ReplayAssumption, Predicate<String>> assumptions) {
+    Map<ReplayAssumption, Predicate<String>> assumptions,
+    boolean parksOnFailure) {
 
   /** Validates the names. */
   public WorkflowDefinition {
@@ -49,7 +51,7 @@ public record WorkflowDefinition<I>(
       @Nullable String followUpWorkflow,
       List<String> discardedEventNames,
       PayloadCodec codec) {
-    this(name, inputType, handler, followUpWorkflow, discardedEventNames, codec, Map.of());
+    this(name, inputType, handler, followUpWorkflow, discardedEventNames, codec, Map.of(), false);
   }
 
   /** Defines a workflow. Use {@code Void.class} as {@code inputType} to ignore the input. */
@@ -68,26 +70,47 @@ public record WorkflowDefinition<I>(
   /** Replaces the handler, for example by one that wraps {@link #handler}. */
   public WorkflowDefinition<I> withHandler(Workflow<I, ?> newHandler) {
     return new WorkflowDefinition<>(
-        name, inputType, newHandler, followUpWorkflow, discardedEventNames, codec, assumptions);
+        name,
+        inputType,
+        newHandler,
+        followUpWorkflow,
+        discardedEventNames,
+        codec,
+        assumptions,
+        parksOnFailure);
   }
 
   /** Replaces the default codec. {@code newCodec} must read what live runs have recorded. */
   public WorkflowDefinition<I> withCodec(PayloadCodec newCodec) {
     return new WorkflowDefinition<>(
-        name, inputType, handler, followUpWorkflow, discardedEventNames, newCodec, assumptions);
+        name,
+        inputType,
+        handler,
+        followUpWorkflow,
+        discardedEventNames,
+        newCodec,
+        assumptions,
+        parksOnFailure);
   }
 
   /** Forwards the unread events of a closed run to a new run of {@code workflow}. */
   public WorkflowDefinition<I> forwardUnreadTo(String workflow) {
     return new WorkflowDefinition<>(
-        name, inputType, handler, workflow, discardedEventNames, codec, assumptions);
+        name,
+        inputType,
+        handler,
+        workflow,
+        discardedEventNames,
+        codec,
+        assumptions,
+        parksOnFailure);
   }
 
   /** Discards unread events of {@code keys}. This takes precedence over the follow-up workflow. */
   public WorkflowDefinition<I> discardUnread(EventKey<?>... keys) {
     List<String> names = Arrays.stream(keys).map(EventKey::name).toList();
     return new WorkflowDefinition<>(
-        name, inputType, handler, followUpWorkflow, names, codec, assumptions);
+        name, inputType, handler, followUpWorkflow, names, codec, assumptions, parksOnFailure);
   }
 
   /**
@@ -99,6 +122,23 @@ public record WorkflowDefinition<I>(
     var merged = new HashMap<>(assumptions);
     merged.merge(assumption, runIds, Predicate::or);
     return new WorkflowDefinition<>(
-        name, inputType, handler, followUpWorkflow, discardedEventNames, codec, merged);
+        name,
+        inputType,
+        handler,
+        followUpWorkflow,
+        discardedEventNames,
+        codec,
+        merged,
+        parksOnFailure);
+  }
+
+  /**
+   * Parks a run that would fail, so that its mailbox stays open and it keeps its keys. Resuming it
+   * gives its failed step new attempts, unless that step is at-most-once or the handler has gone on
+   * after it. A run whose cancellation was requested still fails.
+   */
+  public WorkflowDefinition<I> parkOnFailure() {
+    return new WorkflowDefinition<>(
+        name, inputType, handler, followUpWorkflow, discardedEventNames, codec, assumptions, true);
   }
 }

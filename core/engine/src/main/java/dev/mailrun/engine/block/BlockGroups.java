@@ -11,10 +11,12 @@ import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.SealLimits;
 import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.protocol.HistoryBlock;
+import dev.mailrun.protocol.HistoryBlockContent;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +162,54 @@ public final class BlockGroups {
     if (record.hasOpenGroup()) {
       closeGroup(record.getOpenGroup().toBuilder());
     }
+  }
+
+  /**
+   * Deletes the groups from the one with {@code position} on, and returns them. The earlier entries
+   * of that group become the open one, which so keeps the number that their events refer to.
+   */
+  public List<BlockGroup> truncate(int position) {
+    long firstNumber = findGroupNumber(position, 0);
+    List<BlockGroup> deleted = new ArrayList<>();
+    for (long number = firstNumber; number <= getOpenNumber(); number++) {
+      deleted.add(getGroup(number));
+      if (number < getOpenNumber()) {
+        items.delete(RunItems.Kind.BLOCK_GROUP, number);
+      }
+    }
+    record.clearOpenGroup().getSealedBuilder().setEndGroup(firstNumber).setEntryCount(position);
+    BlockGroup first = deleted.getFirst();
+    if (position > first.getFirstPosition()) {
+      record.setOpenGroup(copyPrefix(first, position - first.getFirstPosition()));
+    }
+    return deleted;
+  }
+
+  private static BlockGroup copyPrefix(BlockGroup group, int entryCount) {
+    List<HistoryEntry> entries =
+        group.getBlocksList().stream()
+            .flatMap(block -> HistoryBlocks.decodeBlock(block).stream())
+            .limit(entryCount)
+            .toList();
+    ByteString content =
+        HistoryBlockContent.newBuilder().addAllEntries(entries).build().toByteString();
+    HistoryBlock block =
+        HistoryBlock.newBuilder()
+            .setEntryCount(entryCount)
+            .setContentBytes(content.size())
+            .setPlainContent(content)
+            .build();
+    Set<Long> retained = Set.copyOf(group.getRetainedSequencesList());
+    return BlockGroup.newBuilder()
+        .setFirstPosition(group.getFirstPosition())
+        .addBlocks(HistoryBlocks.compressBlocks(List.of(block)))
+        .addAllRetainedSequences(
+            entries.stream()
+                .flatMap(entry -> getEvents(entry).stream())
+                .map(MailboxEvent::getSequence)
+                .filter(retained::contains)
+                .toList())
+        .build();
   }
 
   /** Discards all groups, which then await {@link #removeDiscarded}. */

@@ -58,7 +58,7 @@ public final class ItemPrefetch {
           Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits()));
     } catch (RecordingReader.ReservationRefusedException e) {
       values = Map.of();
-    } catch (IllegalStateException | IndexOutOfBoundsException e) {
+    } catch (IllegalStateException | IllegalArgumentException | IndexOutOfBoundsException e) {
       // The store is at another checkpoint than the record, so an item may be missing or belong to
       // a later run with the same ID. The values so far are valid, and a real error recurs in the
       // operation itself.

@@ -231,7 +231,7 @@ public final class RunHandle {
     Run decoded = requireNonNull(getRun());
     return FailTask.newBuilder()
         .setInstanceId(decoded.record.getInstanceId())
-        .setGeneration(decoded.record.getGeneration())
+        .setGeneration(decoded.getTaskGeneration())
         .setPosition(decoded.history.getLength());
   }
 
@@ -273,6 +273,8 @@ public final class RunHandle {
       hasDeletedRun = true;
     }
     indexEntries = cache.deriveIndexEntries(updatedRun);
+    // A reset numbers the block groups that it deletes again, as a later run with this ID would.
+    hasDeletedRun |= updatedRun != null && updatedRun.getResetCount() > 0;
     archiveTime = indexEntries.getArchiveTime();
   }
 

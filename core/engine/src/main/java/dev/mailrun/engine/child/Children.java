@@ -85,7 +85,7 @@ public final class Children {
         parent, Identifiers.deriveInstanceId(parent.record.getInstanceId(), childRunId, number));
   }
 
-  static boolean hasOutcome(Run parent, long instanceId) {
+  public static boolean hasOutcome(Run parent, long instanceId) {
     return parent.mailbox.findSequence(Identifiers.formatOutcomeReferenceId(instanceId)) != 0;
   }
 }

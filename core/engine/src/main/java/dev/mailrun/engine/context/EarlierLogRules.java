@@ -123,6 +123,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a run records what a reset needs, and a failed one takes child outcomes. */
+  default boolean preparesResets() {
+    return true;
+  }
+
   /** Returns whether the retry delay of a run that has lost workers grows beyond that of others. */
   default boolean extendsCrashBackoff() {
     return true;

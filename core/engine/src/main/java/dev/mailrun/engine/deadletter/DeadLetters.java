@@ -138,7 +138,7 @@ public final class DeadLetters {
         letter.getState() == EVENT_STATE_READ
             ? !LastReads.getRead(run).getDrainIncomplete()
             : letter.getState() == EVENT_STATE_DEAD_LETTER && run.record.getTerminated();
-    return received || letter.getDeliveryUnknown()
+    return received || letter.getUnfinished() || letter.getDeliveryUnknown()
         ? DEAD_LETTER_CAUSE_UNFINISHED
         : DEAD_LETTER_CAUSE_UNREAD;
   }

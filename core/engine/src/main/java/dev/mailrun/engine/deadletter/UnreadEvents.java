@@ -80,12 +80,7 @@ public final class UnreadEvents {
     }
     RunRecord.Builder record = run.record;
     UnreadEventPolicy policy = record.getUnreadEventPolicy();
-    long retainedCount = record.getUnreadCount() - record.getUnreadChildOutcomeCount();
-    if (retainedCount > 0) {
-      for (String name : new HashSet<>(policy.getDiscardedNamesList())) {
-        retainedCount -= run.mailbox.getQueue(name).getUnreadCount();
-      }
-    }
+    long retainedCount = countRetainedEvents(run);
     long firstSequence = record.getReadPrefixLength() + 1;
     LastReadOrBuilder read = LastReads.getRead(run);
     if (read.getRetainedCount() > 0) {
@@ -100,6 +95,29 @@ public final class UnreadEvents {
     } else {
       record.getForwardingBuilder().setRemainingCount(retainedCount).setNextSequence(firstSequence);
       findNextForward(run);
+    }
+  }
+
+  /** Returns the number of queued events that the policy does not discard. */
+  static long countRetainedEvents(Run run) {
+    RunRecord.Builder record = run.record;
+    long retainedCount = record.getUnreadCount() - record.getUnreadChildOutcomeCount();
+    if (retainedCount > 0) {
+      for (String name : new HashSet<>(record.getUnreadEventPolicy().getDiscardedNamesList())) {
+        retainedCount -= run.mailbox.getQueue(name).getUnreadCount();
+      }
+    }
+    return retainedCount;
+  }
+
+  /** Accounts for an event that a failed run has accepted, and that only a reset lets it read. */
+  public static void recordLateEvent(Run run, long sequence, String name) {
+    if (!Mailbox.isChildOutcomeName(name) && !isDiscardedName(run, name)) {
+      DeadLetters.addToCount(run, sequence, 1);
+      if (run.record.hasForwarding()) {
+        // A pending reset follows the last forward.
+        run.record.getForwardingBuilder().setNextSequence(sequence + 1);
+      }
     }
   }
 

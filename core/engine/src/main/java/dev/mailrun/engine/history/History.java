@@ -74,6 +74,10 @@ public final class History {
 
   /** Appends an entry whose outcome holds the events with {@code eventSequences}. */
   public void append(HistoryEntry.Builder entry, List<Long> eventSequences, long now) {
+    if (record.hasPriorState()) {
+      entry.setPriorState(record.getPriorState());
+      record.clearPriorState();
+    }
     HistoryEntry recorded = entry.setRecordedAt(now).build();
     entries.add(toStoredEntry(recorded).addAllEventSequences(eventSequences).build(), 0);
     record.setHistoryBytes(record.getHistoryBytes() + recorded.getSerializedSize());
@@ -178,7 +182,7 @@ public final class History {
       return entry;
     }
     List<MailboxEvent> events = loadEvents(stored, includePayloads);
-    HistoryEntry.Builder resolved = HistoryEntry.newBuilder().setRecordedAt(entry.getRecordedAt());
+    HistoryEntry.Builder resolved = entry.toBuilder();
     return entry.hasWait()
         ? resolved.setWait(entry.getWait().toBuilder().addAllEvents(events)).build()
         : resolved
@@ -221,7 +225,31 @@ public final class History {
     }
     groups.discardAll();
     record.clearHistoryBytes().clearReadBytes().clearLastOutcomeUncommitted();
-    record.clearSkippedBounds().clearLoops();
+    record.clearSkippedBounds().clearLoops().clearPriorState();
+    DiscardedEntries.deleteAll(record, payloads);
+  }
+
+  /**
+   * Deletes the entries from {@code position} on, of which none is open. Their events must have
+   * payloads of their own. They still count in the quota, as {@link DiscardedEntries}.
+   */
+  public void truncate(int position) {
+    while (entries.size() > 0 && getLength() > position) {
+      StoredEntry stored = StoredMessages.parse(StoredEntry.parser(), entries.removeLast());
+      long quotaBytes = loadEntryBytes(stored).size();
+      for (long sequence : stored.getEventSequencesList()) {
+        quotaBytes += Mailbox.computeQuotaBytes(mailbox.getEvent(sequence));
+      }
+      BlockGroups.addUnsealedBytes(record, -quotaBytes);
+      release(stored);
+    }
+    if (getLength() > position) {
+      for (BlockGroup deleted : groups.truncate(position)) {
+        release(StoredMessages.parse(StoredEntry.parser(), deleted.getLastEntry()));
+      }
+      keptEntries.removeFrom(position);
+    }
+    record.clearLastOutcomeUncommitted();
   }
 
   public boolean hasDiscarded() {
@@ -276,7 +304,7 @@ public final class History {
     }
   }
 
-  static HistoryEntry filterPayloads(HistoryEntry entry, boolean includePayloads) {
+  public static HistoryEntry filterPayloads(HistoryEntry entry, boolean includePayloads) {
     if (includePayloads) {
       return entry;
     }

@@ -10,6 +10,7 @@ import dev.mailrun.protocol.SkippedRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,9 +68,17 @@ public final class KeptEntries {
 
   /** Removes the copies that have become skipped, which are always the last. */
   public void removeSkipped(SkippedRanges skipped) {
+    removeLastWhile(skipped::contains);
+  }
+
+  void removeFrom(int firstPosition) {
+    removeLastWhile(position -> position >= firstPosition);
+  }
+
+  private void removeLastWhile(IntPredicate isRemoved) {
     List<Integer> positions = record.getSealedOrBuilder().getKeptPositionsList();
     int keptCount = positions.size();
-    while (keptCount > 0 && skipped.contains(positions.get(keptCount - 1))) {
+    while (keptCount > 0 && isRemoved.test(positions.get(keptCount - 1))) {
       keptCount--;
     }
     if (keptCount < positions.size()) {

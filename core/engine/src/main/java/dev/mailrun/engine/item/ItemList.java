@@ -128,6 +128,19 @@ public final class ItemList {
     return removed;
   }
 
+  /** Removes and returns the last item. */
+  public ByteString removeLast() {
+    ByteString item = get(size() - 1);
+    if (getSpilledCount() > 0) {
+      list.setSpilledEnd(list.getSpilledEnd() - 1);
+      items.delete(kind, list.getSpilledEnd());
+    } else {
+      removeInline(getInlineCount() - 1, 1);
+      list.setInlineBytes(Math.max(list.getInlineBytes() - item.size(), 0));
+    }
+    return item;
+  }
+
   /** Moves the first spilled item into a record of format 2, and returns false if it cannot. */
   public boolean inlineFirstSpilled() {
     if (getSpilledCount() == 0 || !fitsInline(get(getInlineCount()).size())) {

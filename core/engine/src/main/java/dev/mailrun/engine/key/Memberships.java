@@ -1,5 +1,6 @@
 package dev.mailrun.engine.key;
 
+import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_CLAIM;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_RELEASE;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_SUBSCRIBE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_KEY_IN_USE;
@@ -10,6 +11,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.Membership;
+import dev.mailrun.engine.format.PendingResetOrBuilder;
 import dev.mailrun.engine.format.RunKeyState;
 import dev.mailrun.engine.format.RunKeyStateOrBuilder;
 import dev.mailrun.engine.record.Run;
@@ -55,7 +57,8 @@ public final class Memberships {
 
   /** Returns the membership with {@code claimId}, or null if the run has given it up or closed. */
   public static @Nullable Membership findCurrent(Run run, String key, long claimId) {
-    Membership membership = run.isClosed() ? null : findMembership(run, key);
+    Membership membership =
+        run.isClosed() && !run.hasPendingReset() ? null : findMembership(run, key);
     return membership != null && membership.getClaimId() == claimId ? membership : null;
   }
 
@@ -122,9 +125,32 @@ public final class Memberships {
     run.record.getKeysBuilder().clearMemberships().addAllMemberships(subscriptions);
   }
 
-  /** Returns whether the run has closed, and a key still counts it as a subscriber. */
-  public static boolean hasSubscriptionToEnd(Run run) {
-    return run.isClosed() && getState(run).getMembershipsCount() > 0;
+  /** Returns whether a closed run has a subscription to end, or a key to claim for a reset. */
+  public static boolean hasMessageWhileClosed(Run run) {
+    PendingResetOrBuilder reset = run.record.getResetOrBuilder().getPendingOrBuilder();
+    return run.isClosed()
+        && getState(run).getMembershipsCount() > reset.getGrantedCount()
+        && reset.getRefusal().isEmpty();
+  }
+
+  /** Returns the operation of the message that {@link #hasMessageWhileClosed} announces. */
+  public static KeyEntry getOperationWhileClosed(Run run) {
+    Membership membership =
+        getState(run)
+            .getMemberships(run.record.getResetOrBuilder().getPendingOrBuilder().getGrantedCount());
+    KeyEntry entry = toClaim(membership);
+    return run.hasPendingReset()
+        ? entry
+        : entry.toBuilder().setOperation(KEY_OPERATION_RELEASE).build();
+  }
+
+  /** Returns the operation that begins {@code membership}. */
+  public static KeyEntry toClaim(Membership membership) {
+    return KeyEntry.newBuilder()
+        .setKey(membership.getKey())
+        .setOperation(
+            membership.getIsSubscription() ? KEY_OPERATION_SUBSCRIBE : KEY_OPERATION_CLAIM)
+        .build();
   }
 
   public static List<RunKey> describeKeys(Run run) {

@@ -21,11 +21,9 @@ public final class Labels {
     }
   }
 
-  /** Applies all {@code changes}, or none and returns the cause if they exceed the limit. */
-  public static @Nullable Failure applyChanges(Run run, LabelChanges changes) {
-    var valuesByName = new TreeMap<>(LabelTexts.toMap(run.record.getLabelsList()));
-    changes.getRemovedNamesList().forEach(valuesByName::remove);
-    valuesByName.putAll(LabelTexts.toMap(changes.getLabelsList()));
+  /** Returns why {@code changes} cannot be applied, or null. */
+  public static @Nullable Failure checkChanges(Run run, LabelChanges changes) {
+    SortedMap<String, String> valuesByName = computeLabels(run, changes);
     if (valuesByName.size() > Limits.MAX_LABEL_COUNT) {
       String message =
           "The run would have "
@@ -36,8 +34,22 @@ public final class Labels {
               + valuesByName.keySet();
       return Failure.newBuilder().setType("TooManyLabels").setMessage(message).build();
     }
-    storeLabels(run, valuesByName);
     return null;
+  }
+
+  /** Applies checked {@code changes}. The next history entry records what a reset restores. */
+  public static void applyChanges(Run run, LabelChanges changes) {
+    if (!run.record.getPriorStateOrBuilder().hasLabels()) {
+      run.record.getPriorStateBuilder().getLabelsBuilder().addAllLabels(run.record.getLabelsList());
+    }
+    storeLabels(run, computeLabels(run, changes));
+  }
+
+  private static SortedMap<String, String> computeLabels(Run run, LabelChanges changes) {
+    var valuesByName = new TreeMap<>(LabelTexts.toMap(run.record.getLabelsList()));
+    changes.getRemovedNamesList().forEach(valuesByName::remove);
+    valuesByName.putAll(LabelTexts.toMap(changes.getLabelsList()));
+    return valuesByName;
   }
 
   /**

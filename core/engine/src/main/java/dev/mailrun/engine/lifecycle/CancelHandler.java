@@ -7,6 +7,7 @@ import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
@@ -33,6 +34,10 @@ public final class CancelHandler extends RunCommandHandler {
     if (command.getCancel().hasParent()
         && !ChildStops.isAddressee(run, command.getCancel().getParent())) {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
+    }
+    if (run.record.getHasReplacedFailure() && run.record.getParked()) {
+      // With the cancellation, the handler's failure closes the run.
+      Parking.resumeRun(run, context);
     }
     return Outcome.changedIfOk(Lifecycle.cancelRun(run, command.getCancel(), context.now()));
   }

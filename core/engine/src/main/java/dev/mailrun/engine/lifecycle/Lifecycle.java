@@ -25,6 +25,7 @@ import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.reply.Replies;
+import dev.mailrun.engine.reset.PriorStates;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.CommandResult;
@@ -145,6 +146,9 @@ public final class Lifecycle {
     context.upgrader().recoverLastRead(run, context);
     LastReads.abandonRead(run);
     setFailure(run, failure);
+    if (!isCancellationDelivered(run)) {
+      PriorStates.recordFailure(run, context);
+    }
     recordClose(
         run,
         isCancellationDelivered(run) ? RUN_STATUS_CANCELLED : RUN_STATUS_FAILED,
@@ -206,7 +210,11 @@ public final class Lifecycle {
         .setFinalStatus(status)
         .setClosedAt(now)
         .clearDispatchAt()
-        .setParentNotificationPending(!run.record.getParentRunId().isEmpty());
+        .clearHasReplacedFailure()
+        // A run that was reset has notified its parent of the failure.
+        .setParentNotificationPending(
+            !run.record.getParentRunId().isEmpty()
+                && !run.record.getResetOrBuilder().getWasReopened());
     Memberships.releaseAll(run, now);
     UnreadEvents.applyPolicy(run);
     ChildStops.recordClose(run);

@@ -22,6 +22,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.SendEvent;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -218,6 +219,76 @@ public final class Mailbox {
 
   public void closeName(String name) {
     queues.put(queues.get(name).toBuilder().setName(name).setClosed(true).build());
+  }
+
+  public void reopenName(String name) {
+    NameQueue queue = queues.get(name);
+    if (queue.getClosed()) {
+      queues.put(queue.toBuilder().clearClosed().build());
+    }
+  }
+
+  /** Returns the sequences in the queue of each name, in their order. It reads all those events. */
+  public List<List<Long>> listQueuedSequences() {
+    List<List<Long>> lists = new ArrayList<>();
+    for (NameQueue queue : queues.listQueues()) {
+      List<Long> sequences = new ArrayList<>();
+      long sequence = queue.getHeadSequence();
+      while (sequences.size() < queue.getUnreadCount()) {
+        if (!hasEvent(sequence)) {
+          throw new IllegalStateException("The queue of \"" + queue.getName() + "\" ends early");
+        }
+        sequences.add(sequence);
+        sequence = getEvent(sequence).getNextSequence();
+      }
+      lists.add(sequences);
+    }
+    return lists;
+  }
+
+  /** Removes an event from its queue, in which it follows {@code previousSequence} or is first. */
+  public void removeQueued(long sequence, long previousSequence, StoredEvent.Builder event) {
+    NameQueue.Builder queue = queues.get(event.getName()).toBuilder();
+    if (previousSequence != 0) {
+      setEvent(
+          previousSequence,
+          getEvent(previousSequence).toBuilder().setNextSequence(event.getNextSequence()));
+      event.setNextSequence(queue.getHeadSequence());
+    }
+    if (queue.getTailSequence() == sequence) {
+      queue.setTailSequence(previousSequence);
+    }
+    removeHead(queue.build(), sequence, event);
+  }
+
+  /** Makes a read event the first of its queue. It precedes all unread events of its name. */
+  public void markUnread(long sequence, StoredEvent.Builder event) {
+    NameQueue.Builder queue = queues.get(event.getName()).toBuilder().setName(event.getName());
+    if (queue.getUnreadCount() == 0) {
+      queue.setTailSequence(sequence);
+    } else {
+      event.setNextSequence(queue.getHeadSequence());
+    }
+    queues.put(queue.setHeadSequence(sequence).setUnreadCount(queue.getUnreadCount() + 1).build());
+    setEvent(sequence, event.setState(EVENT_STATE_UNREAD).clearDrained());
+    long quotaBytes = computeQuotaBytes(event);
+    addUnread(event.getName(), 1, quotaBytes);
+    record
+        .setReadBytes(Math.max(record.getReadBytes() - quotaBytes, 0))
+        .setReadPrefixLength(Math.min(record.getReadPrefixLength(), sequence - 1))
+        .setDrainedSequence(Math.min(record.getDrainedSequence(), sequence - 1));
+  }
+
+  /** Gives an event whose history entry is to be deleted a payload that refers to no block. */
+  public void detachPayload(MailboxEvent recorded) {
+    StoredEvent.Builder event = getEvent(recorded.getSequence()).toBuilder();
+    if (event.getPayload().hasGroupNumber()) {
+      events.set(
+          recorded.getSequence(), event.setPayload(payloads.store(recorded.getPayload())).build());
+    } else if (event.getPayload().hasSourceGroupNumber()) {
+      event.getPayloadBuilder().clearSourceGroupNumber();
+      events.set(recorded.getSequence(), event.build());
+    }
   }
 
   /** Returns whether a later send of {@code name} could be accepted. */

@@ -7,6 +7,8 @@ import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.StoredMessages;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,14 @@ public final class NameQueues {
       items.put(RunItems.Kind.NAME, record.getSpilledNameCount(), name.getBytes(UTF_8));
       record.setSpilledNameCount(record.getSpilledNameCount() + 1);
     }
+  }
+
+  List<NameQueue> listQueues() {
+    List<NameQueue> queues = new ArrayList<>(record.getNameQueuesList());
+    for (long number = 0; number < record.getSpilledNameCount(); number++) {
+      queues.add(get(items.get(RunItems.Kind.NAME, number).toStringUtf8()));
+    }
+    return queues;
   }
 
   /** Deletes one spilled queue, and returns false if there was none. */

@@ -3,6 +3,7 @@ package dev.mailrun.engine.outbox;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_RELEASE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_KEY_IN_USE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +12,7 @@ import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.KeyStep;
 import dev.mailrun.engine.format.Membership;
+import dev.mailrun.engine.format.PendingReset;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Identifiers;
@@ -23,6 +25,7 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.protocol.KeyAnswer;
 import dev.mailrun.protocol.KeyEntry;
+import dev.mailrun.protocol.KeyHandover;
 import dev.mailrun.protocol.KeyMember;
 import dev.mailrun.protocol.KeyRouting;
 import dev.mailrun.protocol.Keys;
@@ -74,7 +77,7 @@ public final class KeyMessages {
     if (run.record.hasOpenDelivery()) {
       return getStep(run).hasAddress() || run.history.getOpenDelivery().hasKey();
     }
-    return !run.record.getParentNotificationPending() && Memberships.hasSubscriptionToEnd(run);
+    return !run.record.getParentNotificationPending() && Memberships.hasMessageWhileClosed(run);
   }
 
   static Delivery buildDelivery(Run run, long deliveryId) {
@@ -141,6 +144,12 @@ public final class KeyMessages {
           run,
           membership.setDeliveryStamp(
               Math.max(membership.getDeliveryStamp(), answer.getRenewedStamp())));
+    } else if (isRedirected(run, details.getHandover())) {
+      refuseReset(
+          run,
+          entry,
+          "has brought events to run \"%s\" since the failure; set force to claim it anyway"
+              .formatted(details.getHandover().getMember().getRunId()));
     } else if (details.hasHandover()) {
       step.setHandover(details.getHandover());
     } else if (details.hasRoute()) {
@@ -148,6 +157,17 @@ public final class KeyMessages {
           .setKey(entry.getKey())
           .setMember(details.getRoute().getRun())
           .setAfterSequence(details.getCopiedSequence());
+    } else if (run.hasPendingReset() && answer.getCode() == RESULT_CODE_OK) {
+      // The membership stays pending, so that senders wait for the result of the reset.
+      PendingReset.Builder reset = run.record.getResetBuilder().getPendingBuilder();
+      reset.setGrantedCount(reset.getGrantedCount() + 1);
+    } else if (run.hasPendingReset()) {
+      refuseReset(
+          run,
+          entry,
+          answer.getCode() == RESULT_CODE_KEY_IN_USE
+              ? "is in use by another run"
+              : "is refused: " + answer.getMessage());
     } else if (isJoining && answer.getCode() == RESULT_CODE_OK) {
       Memberships.setMembership(run, membership.clearIsPending());
       resolveOperation(run, RESULT_CODE_OK, context);
@@ -157,6 +177,21 @@ public final class KeyMessages {
       Memberships.removeMembership(run, entry.getKey());
       resolveOperation(run, answer.getCode(), context);
     }
+  }
+
+  /** Returns whether the last holder of a key that a reset claims has received events by it. */
+  private static boolean isRedirected(Run run, KeyHandover handover) {
+    return run.hasPendingReset()
+        && !run.record.getResetOrBuilder().getPendingOrBuilder().getRequest().getForce()
+        && handover.getEventsCount() > 0
+        && handover.getMember().getInstanceId() != run.record.getInstanceId();
+  }
+
+  private static void refuseReset(Run run, KeyEntry entry, String cause) {
+    run.record
+        .getResetBuilder()
+        .getPendingBuilder()
+        .setRefusal("Key \"%s\" %s".formatted(entry.getKey(), cause));
   }
 
   private static void resolveOperation(Run run, ResultCode result, LogContext context) {
@@ -169,10 +204,7 @@ public final class KeyMessages {
   private static KeyEntry getOperation(Run run) {
     return run.record.hasOpenDelivery()
         ? run.history.getOpenDelivery().getKey()
-        : KeyEntry.newBuilder()
-            .setOperation(KEY_OPERATION_RELEASE)
-            .setKey(run.record.getKeysOrBuilder().getMemberships(0).getKey())
-            .build();
+        : Memberships.getOperationWhileClosed(run);
   }
 
   private static Command buildSend(Run run) {

@@ -57,7 +57,7 @@ public final class Outbox {
   private static boolean hasDerivedMessage(Run run) {
     return run.record.hasOpenDelivery()
         || run.record.getParentNotificationPending()
-        || Memberships.hasSubscriptionToEnd(run)
+        || Memberships.hasMessageWhileClosed(run)
         || run.record.getForwarding().getNextFound();
   }
 
@@ -226,8 +226,10 @@ public final class Outbox {
     record.setCompletedDeliveryCount(record.getCompletedDeliveryCount() + completedCount);
   }
 
+  /** Each close of a run that was reset has its own follow-up run. */
   public static String getFollowUpRunId(Run run) {
-    return Identifiers.formatFollowUpRunId(run.runId, run.record.getInstanceId());
+    return Identifiers.formatFollowUpRunId(
+        run.runId, run.record.getInstanceId() + run.getResetCount());
   }
 
   private static long getDeliveryId(Run run) {

@@ -38,6 +38,8 @@ public final class ListRunsHandler extends ListingHandler {
     checkText("waitingFor", filter.getWaitingFor(), Limits.MAX_NAME_BYTES);
     checkText("failureType", filter.getFailureType(), Limits.MAX_NAME_BYTES);
     checkText("retryingStep", filter.getRetryingStep(), Limits.MAX_NAME_BYTES);
+    checkText("lacksVersion", filter.getLacksVersion().getName(), Limits.MAX_NAME_BYTES);
+    checkText("needsVersionCall", filter.getNeedsVersionCall(), Limits.MAX_NAME_BYTES);
     check(getEndSlot(query) > filter.getCursor().getSlot(), "endSlot must follow the cursor");
   }
 

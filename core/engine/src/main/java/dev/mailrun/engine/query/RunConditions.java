@@ -10,6 +10,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import java.util.ArrayList;
@@ -42,7 +43,9 @@ record RunConditions(ListRuns filter, ScanBudget budget) {
   private static boolean selectsOpenRuns(ListRuns filter) {
     return filter.getOverdue()
         || !filter.getWaitingFor().isEmpty()
-        || !filter.getRetryingStep().isEmpty();
+        || !filter.getRetryingStep().isEmpty()
+        || filter.hasLacksVersion()
+        || !filter.getNeedsVersionCall().isEmpty();
   }
 
   /** Returns false if the key of a run in LISTING or LABELS decides all conditions. */
@@ -66,6 +69,7 @@ record RunConditions(ListRuns filter, ScanBudget budget) {
         && (filter.getWaitingFor().isEmpty()
             || description.getOpenWait().getNamesList().contains(filter.getWaitingFor()))
         && (!filter.getOverdue() || isOverdue(run))
+        && matchesVersions(run)
         && (filter.getRetryingStep().isEmpty()
             || new RetryingSteps(run, budget).isRetrying(filter.getRetryingStep()));
   }
@@ -73,5 +77,13 @@ record RunConditions(ListRuns filter, ScanBudget budget) {
   private boolean isOverdue(Run run) {
     return run.record.getOpenWait().getNamesCount() > 0
         && PartitionClock.toIndexTime(run.record, run.getDeadline()) <= filter.getOverdueAt();
+  }
+
+  private boolean matchesVersions(Run run) {
+    NamedNumber lacked = filter.getLacksVersion();
+    String changeId = filter.getNeedsVersionCall();
+    return (!filter.hasLacksVersion()
+            || RecordedVersion.find(run, lacked.getName(), budget).version() < lacked.getNumber())
+        && (changeId.isEmpty() || RecordedVersion.find(run, changeId, budget).needsCall());
   }
 }

@@ -8,6 +8,7 @@ import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.history.DiscardedEntries;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
@@ -39,6 +40,7 @@ final class RunQueries {
     if (description.hasOpenWait()) {
       description.setOpenWait(context.clock().getAdjustedWait(run.record));
     }
+    description.addAllResets(DiscardedEntries.describeResets(run.record, run.payloads));
     if (!run.isClosed()) {
       description
           .setTimeoutsHeld(run.record.getTimeoutsHeld())
@@ -56,6 +58,7 @@ final class RunQueries {
             .setStatus(run.getStatus())
             .setInstanceId(record.getInstanceId())
             .setGeneration(record.getGeneration())
+            .setResetCount(run.getResetCount())
             .setStartedAt(record.getStartedAt())
             .setClosedAt(record.getClosedAt())
             .setCancelRequested(record.getCancellation() != CANCELLATION_NONE)

@@ -159,4 +159,18 @@ public final class Run {
     WaitEntry wait = record.getOpenWait();
     return wait.hasDeadline() ? PartitionClock.getExpiryTime(wait) : Long.MAX_VALUE;
   }
+
+  /** Returns the value of {@code Task.generation}, which fences the tasks of discarded entries. */
+  public int getTaskGeneration() {
+    return record.getGeneration() + getResetCount();
+  }
+
+  public int getResetCount() {
+    return record.getResetOrBuilder().getCount();
+  }
+
+  /** Returns whether the run is closed, and a reset of it waits for the claims of its keys. */
+  public boolean hasPendingReset() {
+    return record.getResetOrBuilder().hasPending();
+  }
 }

@@ -13,6 +13,7 @@ import dev.mailrun.engine.lifecycle.StartConflicts;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.reply.Replies;
+import dev.mailrun.engine.reset.Resets;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.CommandResult;
@@ -122,6 +123,7 @@ public final class Retention {
   /** {@code isExpired} concerns the history or, once that is purged, the run. */
   private static boolean purgeItems(
       Run run, long now, LogContext context, BooleanSupplier isExpired) {
+    Resets.finishPendingReset(run, context);
     RunRecord.Builder record = run.record;
     context.upgrader().continueReadSearch(run, context);
     UnreadEvents.findNextForward(run);
@@ -133,6 +135,9 @@ public final class Retention {
       StartConflicts.retainInputDigest(run, context);
       run.payloads.release(record.getInput());
       record.clearInput().clearArchive().setHistoryPurged(true);
+      if (record.hasReset()) {
+        record.getResetBuilder().clearFailure();
+      }
     }
     if (run.history.hasDiscarded()) {
       run.history.deleteDiscarded(MAX_ITEMS_PER_STAGE);
@@ -153,7 +158,8 @@ public final class Retention {
   }
 
   private static boolean hasUnfinishedWork(Run run) {
-    return run.history.hasDiscarded()
+    return Resets.isPendingResetDecided(run)
+        || run.history.hasDiscarded()
         || Sealer.hasDueItems(run)
         || run.record.getDeleting()
         || hasUnpurgedPayloads(run)
@@ -174,6 +180,7 @@ public final class Retention {
     long closedAt = context.clock().getRetentionStartTime(run.record.getClosedAt());
     RunRecord.Builder record = run.record;
     if (!run.isClosed()
+        || run.hasPendingReset()
         || record.hasReadSearch()
         || Outbox.hasMessage(run)
         || ChildStops.isRefillDue(run)

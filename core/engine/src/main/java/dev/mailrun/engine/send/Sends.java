@@ -6,6 +6,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_EVENTS;
 
 import dev.mailrun.engine.child.ChildStops;
@@ -13,6 +14,7 @@ import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
+import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.item.Match;
@@ -24,6 +26,7 @@ import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
@@ -155,7 +158,7 @@ public final class Sends {
     if (refusal != null) {
       return refusal;
     }
-    if (run.isClosed()) {
+    if (run.isClosed() && !isKeptForReset(run, send, context)) {
       return RunResults.createRunClosed(run);
     }
     if (!run.mailbox.isNameOpen(send.getName())) {
@@ -180,6 +183,23 @@ public final class Sends {
     return refusal;
   }
 
+  /**
+   * Returns whether a closed run accepts {@code send}: a child's outcome while it can be reset, and
+   * the buffered events of the keys that a pending reset claims.
+   */
+  private static boolean isKeptForReset(Run run, SendEvent send, LogContext context) {
+    if (Mailbox.isChildOutcomeName(send.getName())) {
+      return run.getStatus() == RUN_STATUS_FAILED
+          && !run.record.getHistoryPurged()
+          && context.rules().preparesResets();
+    }
+    // Only a delivery from a key's queue has the key in its reference ID, and no address or stamp.
+    return run.hasPendingReset()
+        && !send.hasKey()
+        && !isRunToRun(send)
+        && !Keys.parseReference(send.getReferenceId()).key().isEmpty();
+  }
+
   private static long acceptEvent(Run run, SendEvent send, LogContext context) {
     long now = context.now();
     if (send.getRemainingForwardCount() == 1) {
@@ -190,7 +210,11 @@ public final class Sends {
       return run.mailbox.appendDiscarded(send, now);
     }
     if (!Waits.isWaitingFor(run, send.getName())) {
-      return run.mailbox.appendUnread(send, now);
+      long sequence = run.mailbox.appendUnread(send, now);
+      if (run.isClosed()) {
+        UnreadEvents.recordLateEvent(run, sequence, send.getName());
+      }
+      return sequence;
     }
     long sequence = run.mailbox.appendRead(send, now);
     List<Long> sequences = List.of(sequence);

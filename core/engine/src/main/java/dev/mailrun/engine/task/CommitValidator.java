@@ -59,6 +59,7 @@ final class CommitValidator {
   }
 
   private static void checkEntry(HistoryEntry entry) {
+    check(!entry.hasPriorState(), "Only the state machine sets priorState");
     switch (entry.getKindCase()) {
       case WAIT -> checkWait(entry.getWait());
       case STEP -> {

@@ -52,7 +52,7 @@ public final class RepeatedCommits {
     return run != null
         && run.hasHandlerWork()
         && task.getInstanceId() == run.record.getInstanceId()
-        && task.getGeneration() == run.record.getGeneration()
+        && task.getGeneration() == run.getTaskGeneration()
         && (task.getPosition() == run.history.getLength() || isLastCommit(run, task.getCommitId()));
   }
 

@@ -1,7 +1,10 @@
 package dev.mailrun.engine.task;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
@@ -9,9 +12,11 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.reset.Resets;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Command;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Ends what delays a run's next attempt: its parking, or the backoff of its handler or step. */
 public final class ResumeHandler extends RunCommandHandler {
@@ -24,6 +29,20 @@ public final class ResumeHandler extends RunCommandHandler {
   public void validateCommand(Command command) {}
 
   @Override
+  public boolean mayReadItems(RunHandle handle) {
+    return true;
+  }
+
+  @Override
+  public @Nullable ItemPrefetch createPrefetch(
+      RunHandle handle, Command command, LogContext context) {
+    Run run = handle.getRun();
+    return run != null && run.record.getHasReplacedFailure()
+        ? handle.createPrefetch(copy -> Resets.retryFailedStep(copy, context))
+        : null;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     if (run.isClosed()) {
       return Outcome.unchanged(RunResults.createRunClosed(run));
@@ -32,6 +51,12 @@ public final class ResumeHandler extends RunCommandHandler {
     boolean hasFailedTask =
         run.record.getParked() || (endsBackoffs && run.record.getTaskFailureCount() > 0);
     boolean hasFailedStep = endsBackoffs && !run.record.getOpenWait().getRetriedStep().isEmpty();
+    String refusal =
+        run.record.getHasReplacedFailure()
+                && hasFailedTask
+                && !command.getResume().getKeepsFailedStep()
+            ? Resets.retryFailedStep(run, context)
+            : "";
     if (hasFailedTask) {
       Parking.resumeRun(run, context);
     }
@@ -41,7 +66,7 @@ public final class ResumeHandler extends RunCommandHandler {
       Waits.resolveOpenWait(run, WAIT_RESOLUTION_TIMEOUT, List.of(), context.now());
     }
     return hasFailedTask || hasFailedStep || !endsBackoffs
-        ? Outcome.changed(RunResults.createSuccess(run))
+        ? Outcome.changed(RunResults.createBuilder(RESULT_CODE_OK, run).setMessage(refusal).build())
         : Outcome.unchanged(RunResults.createSuccess(run).toBuilder().setUnchanged(true).build());
   }
 }

@@ -24,6 +24,7 @@ import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.record.Scopes;
+import dev.mailrun.engine.reset.PriorStates;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.BuildRecord;
@@ -59,7 +60,7 @@ public final class Tasks {
   /** Returns the first history position that a worker with a cached handler lacks. */
   public static int getFirstPosition(Run run, int cachedGeneration, int cachedPosition) {
     boolean cacheUsable =
-        cachedGeneration == run.record.getGeneration()
+        cachedGeneration == run.getTaskGeneration()
             && cachedPosition >= 0
             && cachedPosition <= run.history.getLength()
             && !Scopes.getSkippedRanges(run).contains(cachedPosition);
@@ -73,7 +74,10 @@ public final class Tasks {
             .setRunId(run.runId)
             .setWorkflow(record.getWorkflow())
             .setInstanceId(record.getInstanceId())
-            .setGeneration(record.getGeneration())
+            .setGeneration(run.getTaskGeneration())
+            .setResetCount(run.getResetCount())
+            .setKeyResetNumber(record.getResetOrBuilder().getKeyResetNumber())
+            .setHasReplacedFailure(record.getHasReplacedFailure())
             .setStartedAt(record.getStartedAt())
             .setHistoryLength(run.history.getLength())
             .setKeySchemeValue(record.getKeySchemeValue())
@@ -115,6 +119,9 @@ public final class Tasks {
       Parking.updateCrashedBuilds(run, failure);
     }
     Parking.recordFailure(run, failure.getCause(), failure.getPark(), context);
+    if (failure.getReplacesFailure()) {
+      run.record.setHasReplacedFailure(true);
+    }
     if (context.rules().recordsFailedBuilds() && failure.hasDecodeFailureBuild()) {
       recordDecodeFailure(run.record, failure.getDecodeFailureBuild());
     }
@@ -134,8 +141,9 @@ public final class Tasks {
     if (!isCurrent(run, commit.getInstanceId(), commit.getGeneration(), commit.getPosition())) {
       return RepeatedCommits.answerOutdatedCommit(run, commit);
     }
+    run.record.clearHasReplacedFailure();
     Failure labelFailure =
-        commit.hasLabelChanges() ? Labels.applyChanges(run, commit.getLabelChanges()) : null;
+        commit.hasLabelChanges() ? Labels.checkChanges(run, commit.getLabelChanges()) : null;
     return applyCommit(
         run, labelFailure == null ? commit : Labels.truncateCommit(commit), labelFailure, context);
   }
@@ -162,8 +170,17 @@ public final class Tasks {
     DeadLetters.preloadUndecodablePayloads(run, commit);
     boolean lastEntryResolved = false;
     int announcementIndex = findTrailingAnnouncements(commit, context);
-    for (int index = 0; index < announcementIndex; index++) {
-      lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
+    int labelIndex =
+        commit.hasLabelChanges()
+            ? Math.min(commit.getLabelChanges().getEntryIndex(), announcementIndex)
+            : -1;
+    for (int index = 0; index <= announcementIndex; index++) {
+      if (index == labelIndex) {
+        Labels.applyChanges(run, commit.getLabelChanges());
+      }
+      if (index < announcementIndex) {
+        lastEntryResolved = appendEntry(run, commit.getEntries(index), context);
+      }
     }
     // Parking would lose the entries that the worker holds, or a step that only it may start.
     boolean defersParking = commit.getPartial() && context.rules().defersParking();
@@ -175,7 +192,7 @@ public final class Tasks {
     }
     run.mailbox.clearPreloadedPayloads();
     endGeneration(run, commit, context);
-    if (!run.hasHandlerWork() || run.record.getGeneration() != commit.getGeneration()) {
+    if (!run.hasHandlerWork() || run.getTaskGeneration() != commit.getGeneration()) {
       run.record.clearRunnableSince().clearBackupBuilds();
     }
     HistoryEntry resolved =
@@ -233,7 +250,7 @@ public final class Tasks {
   private static boolean isCurrent(Run run, long instanceId, int generation, int position) {
     return run.hasHandlerWork()
         && instanceId == run.record.getInstanceId()
-        && generation == run.record.getGeneration()
+        && generation == run.getTaskGeneration()
         && position == run.history.getLength();
   }
 
@@ -266,6 +283,7 @@ public final class Tasks {
   /** Returns whether the state machine gave the entry an outcome. */
   private static boolean appendEntry(Run run, HistoryEntry entry, LogContext context) {
     Sealer.convertForEntry(run, entry.getSerializedSize(), context);
+    PriorStates.recordBefore(run, entry, context);
     switch (entry.getKindCase()) {
       case WAIT -> {
         return Waits.openWait(run, entry.getWait(), context);

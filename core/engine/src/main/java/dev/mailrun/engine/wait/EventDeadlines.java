@@ -25,13 +25,25 @@ public final class EventDeadlines {
     if (closesAt >= findClosingTime(run, name)) {
       return;
     }
+    replaceDeadline(run, name, closesAt);
+    closeDueNames(run, context);
+  }
+
+  /** Reopens {@code name} until {@code closesAt}, which may have passed or be the maximum. */
+  public static void restoreDeadline(Run run, String name, long closesAt) {
+    run.mailbox.reopenName(name);
+    replaceDeadline(run, name, closesAt);
+  }
+
+  private static void replaceDeadline(Run run, String name, long closesAt) {
     List<EventDeadline> deadlines = new ArrayList<>(getDeadlines(run));
     deadlines.removeIf(deadline -> deadline.getName().equals(name));
-    deadlines.add(
-        EventDeadline.newBuilder().setName(name).setClosesAt(Math.max(closesAt, 1)).build());
+    if (closesAt != Long.MAX_VALUE) {
+      deadlines.add(
+          EventDeadline.newBuilder().setName(name).setClosesAt(Math.max(closesAt, 1)).build());
+    }
     deadlines.sort(Comparator.comparingLong(EventDeadline::getClosesAt));
     setDeadlines(run, deadlines);
-    closeDueNames(run, context);
   }
 
   /** Returns whether it changed {@code run}. */
@@ -99,7 +111,7 @@ public final class EventDeadlines {
    * Returns {@link Long#MIN_VALUE} for a closed name, and {@link Long#MAX_VALUE} for one that stays
    * open.
    */
-  private static long findClosingTime(Run run, String name) {
+  public static long findClosingTime(Run run, String name) {
     if (!run.mailbox.isNameOpen(name)) {
       return Long.MIN_VALUE;
     }

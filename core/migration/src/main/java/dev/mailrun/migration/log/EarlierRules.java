@@ -113,6 +113,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean preparesResets() {
+    return version >= 4;
+  }
+
+  @Override
   public boolean extendsCrashBackoff() {
     return version >= 4;
   }

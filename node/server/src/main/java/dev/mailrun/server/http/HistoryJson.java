@@ -25,6 +25,7 @@ final class HistoryJson {
       throws IOException {
     RunJson.writeCommonFields(json, page.getRun());
     json.writeNumberField("generation", page.getRun().getGeneration());
+    json.writeNumberField("resetCount", page.getRun().getResetCount());
     json.writeBooleanField("historyPurged", page.getRun().getHistoryPurged());
     if (export) {
       json.writeNumberField("exportVersion", EXPORT_VERSION);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,30 @@ public final class JsonBody {
         throw Problem.invalidArgument("The field \"" + field + "\" must be an array of strings");
       }
       return strings;
+    } catch (IOException e) {
+      throw Json.describeSyntaxError(e);
+    }
+  }
+
+  /**
+   * Returns the elements of an array of 1 to {@code maxCount} objects with {@code allowedFields}.
+   */
+  List<JsonBody> requireObjects(String field, List<String> allowedFields, int maxCount) {
+    String source = Objects.requireNonNullElse(getSource(field), "null");
+    List<JsonBody> objects = new ArrayList<>();
+    try (JsonParser parser = Json.createParser(source)) {
+      boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
+      while (isArray && parser.nextToken() == JsonToken.START_OBJECT && objects.size() < maxCount) {
+        objects.add(new JsonBody());
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+          objects.getLast().readField(parser, source, allowedFields);
+        }
+      }
+      if (objects.isEmpty() || parser.currentToken() != JsonToken.END_ARRAY) {
+        throw Problem.invalidArgument(
+            "The field \"%s\" must be an array of 1 to %d objects".formatted(field, maxCount));
+      }
+      return objects;
     } catch (IOException e) {
       throw Json.describeSyntaxError(e);
     }

@@ -1,5 +1,8 @@
 package dev.mailrun.server.http;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -54,6 +57,7 @@ public final class Problem extends RuntimeException {
       case RESULT_CODE_EVENT_CLOSED -> new Problem(CONFLICT, "event_closed", detail);
       case RESULT_CODE_DEAD_LETTER_RESOLVED ->
           new Problem(CONFLICT, "dead_letter_resolved", detail);
+      case RESULT_CODE_RESET_REFUSED -> new Problem(CONFLICT, "reset_refused", detail);
       case RESULT_CODE_FORCE_REQUIRED -> new Problem(CONFLICT, "force_required", detail);
       case RESULT_CODE_PAYLOAD_TOO_LARGE ->
           new Problem(REQUEST_ENTITY_TOO_LARGE, "payload_too_large", detail);

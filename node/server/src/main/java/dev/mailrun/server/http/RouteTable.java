@@ -27,7 +27,7 @@ final class RouteTable {
             new BatchRoutes(runs).getRoutes(),
             new WebhookRoutes(webhooks, sendRoutes).getRoutes(),
             new RunCommandRoutes(runs).getRoutes(),
-            new TimeoutHoldRoutes(runs).getRoutes(),
+            new RunActionRoutes(runs).getRoutes(),
             new RunQueryRoutes(runs).getRoutes(),
             new KeyQueryRoutes(runs).getRoutes(),
             new RunListRoutes(runs).getRoutes(),

@@ -1,27 +1,22 @@
 package dev.mailrun.server.http;
 
-import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.command.Permission;
-import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ResultCode;
-import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.StartRun;
-import dev.mailrun.protocol.TerminateRun;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** The routes that start, cancel, terminate and resume a run. */
+/** The route that starts a run. */
 final class RunCommandRoutes {
   /** Room for the workflow name, the labels and the field names, also with escapes. */
   private static final int START_ENVELOPE_BYTES = 128 << 10;
@@ -35,10 +30,7 @@ final class RunCommandRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.of(PUT, "/v1/runs/{runId}", Permission.SEND, this::startRun)
-            .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES + START_ENVELOPE_BYTES),
-        Route.of(POST, "/v1/runs/{runId}/cancel", Permission.ADMIN, this::cancelRun),
-        Route.of(POST, "/v1/runs/{runId}/terminate", Permission.ADMIN, this::terminateRun),
-        Route.of(POST, "/v1/runs/{runId}/resume", Permission.ADMIN, this::resumeRun));
+            .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES + START_ENVELOPE_BYTES));
   }
 
   private void startRun(Exchange exchange) {
@@ -75,46 +67,11 @@ final class RunCommandRoutes {
     throw Problem.fromResult(result.getCode(), result.getMessage());
   }
 
-  private void cancelRun(Exchange exchange) {
-    var cancel = CancelRun.newBuilder().setReason(readReason(exchange));
-    submitCommand(exchange, createCommand(exchange).setCancel(cancel), "cancel_requested");
-  }
-
-  private void terminateRun(Exchange exchange) {
-    var terminate = TerminateRun.newBuilder().setReason(readReason(exchange));
-    submitCommand(exchange, createCommand(exchange).setTerminate(terminate), "terminated");
-  }
-
-  private void resumeRun(Exchange exchange) {
-    var resume = ResumeRun.getDefaultInstance();
-    runs.submit(
-        createCommand(exchange).setResume(resume).build(),
-        ResultCallbacks.onCommandSuccess(
-            exchange, result -> exchange.respond(describeResume(result))));
-  }
-
-  private static Response describeResume(CommandResult result) {
-    return describeOutcome(
-        HttpResponseStatus.ACCEPTED, result.getUnchanged() ? "unchanged" : "resumed");
-  }
-
-  private void submitCommand(Exchange exchange, Command.Builder command, String outcome) {
-    runs.submit(
-        command.build(),
-        ResultCallbacks.onCommandSuccess(
-            exchange,
-            _ -> exchange.respond(describeOutcome(HttpResponseStatus.ACCEPTED, outcome))));
-  }
-
   static Response describeOutcome(HttpResponseStatus status, String outcome) {
     return Response.json(status, json -> json.writeStringField("outcome", outcome));
   }
 
   static Command.Builder createCommand(Exchange exchange) {
     return Command.newBuilder().setRunId(exchange.getPathParameter("{runId}"));
-  }
-
-  private static String readReason(Exchange exchange) {
-    return requireNonNullElse(exchange.parseJsonBody("reason").getString("reason"), "");
   }
 }

@@ -8,12 +8,14 @@ import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.ResetDescription;
 import dev.mailrun.protocol.RetryingStep;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunKey;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.WaitEntry;
 import java.io.IOException;
+import java.util.HexFormat;
 
 /** The JSON form of runs and events. Each method writes fields into the current object. */
 final class RunJson {
@@ -28,6 +30,7 @@ final class RunJson {
             .setRunId(run.getRunId())
             .setWorkflow(run.getWorkflow())
             .setStatus(run.getStatus())
+            .setInstanceId(run.getInstanceId())
             .setStartedAt(run.getStartedAt())
             .setClosedAt(run.getClosedAt())
             .addAllLabels(run.getLabelsList())
@@ -47,6 +50,7 @@ final class RunJson {
   /** Writes the fields that a page of history has too. */
   static void writeCommonFields(JsonGenerator json, RunDescription run) throws IOException {
     json.writeStringField("runId", run.getRunId());
+    json.writeStringField("instanceId", HexFormat.of().toHexDigits(run.getInstanceId()));
     json.writeStringField("workflow", run.getWorkflow());
     writeStatus(json, "status", run.getStatus());
     json.writeNumberField("startedAt", run.getStartedAt());
@@ -92,6 +96,8 @@ final class RunJson {
     json.writeBooleanField("clusterTimeoutsHeld", run.getClusterTimeoutsHeld());
     json.writeBooleanField("terminated", run.getTerminated());
     json.writeNumberField("generation", run.getGeneration());
+    json.writeNumberField("resetCount", run.getResetCount());
+    Json.writeList(json, "resets", run.getResetsList(), RunJson::writeReset);
     json.writeNumberField("historyLength", run.getHistoryLength());
     json.writeBooleanField("historyPurged", run.getHistoryPurged());
     json.writeNumberField("eventCount", run.getEventCount());
@@ -103,6 +109,16 @@ final class RunJson {
     if (!run.getFollowUpRunId().isEmpty()) {
       json.writeStringField("followUpRunId", run.getFollowUpRunId());
     }
+  }
+
+  private static void writeReset(JsonGenerator json, ResetDescription reset) throws IOException {
+    json.writeNumberField("number", reset.getNumber());
+    json.writeNumberField("resetAt", reset.getResetAt());
+    json.writeNumberField("position", reset.getPosition());
+    json.writeNumberField("discardedCount", reset.getDiscardedCount());
+    json.writeBooleanField("forced", reset.getForced());
+    json.writeBooleanField("newIdempotencyKeys", reset.getNewIdempotencyKeys());
+    writeFailure(json, reset.getFailure());
   }
 
   private static void writeKey(JsonGenerator json, RunKey key) throws IOException {

@@ -40,7 +40,7 @@ final class RunQueryRoutes {
             .withQueryParameters("waitMs"),
         Route.of(GET, "/v1/runs/{runId}/history", Permission.READ, this::readHistory)
             .withPaging()
-            .withQueryParameters("export", "payloads"));
+            .withQueryParameters("export", "payloads", "reset"));
   }
 
   private void describeRun(Exchange exchange) {
@@ -72,9 +72,14 @@ final class RunQueryRoutes {
     Paging.Token token = Paging.readToken(exchange, Integer.MAX_VALUE / 2);
     int firstPosition = (int) token.position();
     boolean export = exchange.getQueryFlag("export");
+    int resetNumber = (int) Math.min(exchange.getQueryNumber("reset", 0), Integer.MAX_VALUE);
+    if (export && resetNumber != 0) {
+      throw Problem.invalidArgument("export needs a whole history, so it excludes reset");
+    }
     var readHistory =
         ReadHistory.newBuilder()
             .setFromPosition(firstPosition)
+            .setResetNumber(resetNumber)
             .setLimit(Paging.getPageSize(exchange, Paging.MAX_PAGE_SIZE))
             .setIncludePayloads(export || exchange.getQueryFlag("payloads"));
     answerQuery(
@@ -88,16 +93,26 @@ final class RunQueryRoutes {
                 "history_changed",
                 "The run has begun another history since pageToken was issued; start again");
           }
-          HistoryJson.writePage(json, result, firstPosition, export);
+          int offset = resetNumber == 0 ? 0 : findResetPosition(result.getRun(), resetNumber);
+          HistoryJson.writePage(json, result, offset + firstPosition, export);
           long nextPosition = (long) firstPosition + result.getHistoryCount();
           writeNextPageToken(json, result, new Paging.Token(nextPosition, historyId));
         });
   }
 
-  /** Returns a value that changes with continue-as-new and with a later run of the same ID. */
+  private static int findResetPosition(RunDescription run, int resetNumber) {
+    return run.getResetsList().stream()
+        .filter(reset -> reset.getNumber() == resetNumber)
+        .findFirst()
+        .orElseThrow(
+            () -> Problem.invalidArgument("The run retains no reset with number " + resetNumber))
+        .getPosition();
+  }
+
+  /** Returns a value that changes with continue-as-new, a reset and a later run of the same ID. */
   private static ByteString identifyHistory(RunDescription run) {
     return ByteString.copyFromUtf8(
-        Long.toHexString(run.getInstanceId()) + "." + run.getGeneration());
+        Long.toHexString(run.getInstanceId()) + "." + (run.getGeneration() + run.getResetCount()));
   }
 
   private void readPayload(Exchange exchange) {

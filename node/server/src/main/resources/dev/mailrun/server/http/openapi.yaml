@@ -25,6 +25,8 @@ paths:
         - $ref: "#/components/parameters/overdueFilter"
         - $ref: "#/components/parameters/failureTypeFilter"
         - $ref: "#/components/parameters/retryingStepFilter"
+        - $ref: "#/components/parameters/lacksVersionFilter"
+        - $ref: "#/components/parameters/needsVersionCallFilter"
         - $ref: "#/components/parameters/startedAfterFilter"
         - $ref: "#/components/parameters/startedBeforeFilter"
         - $ref: "#/components/parameters/closedAfterFilter"
@@ -51,6 +53,8 @@ paths:
         - $ref: "#/components/parameters/overdueFilter"
         - $ref: "#/components/parameters/failureTypeFilter"
         - $ref: "#/components/parameters/retryingStepFilter"
+        - $ref: "#/components/parameters/lacksVersionFilter"
+        - $ref: "#/components/parameters/needsVersionCallFilter"
         - $ref: "#/components/parameters/startedAfterFilter"
         - $ref: "#/components/parameters/startedBeforeFilter"
         - $ref: "#/components/parameters/closedAfterFilter"
@@ -75,6 +79,8 @@ paths:
         - $ref: "#/components/parameters/overdueFilter"
         - $ref: "#/components/parameters/failureTypeFilter"
         - $ref: "#/components/parameters/retryingStepFilter"
+        - $ref: "#/components/parameters/lacksVersionFilter"
+        - $ref: "#/components/parameters/needsVersionCallFilter"
         - $ref: "#/components/parameters/startedAfterFilter"
         - $ref: "#/components/parameters/startedBeforeFilter"
         - $ref: "#/components/parameters/closedAfterFilter"
@@ -385,6 +391,10 @@ paths:
           in: query
           description: Includes event payloads and step results.
           schema: {type: boolean}
+        - name: reset
+          in: query
+          description: Reads the entries that the reset with this number has discarded.
+          schema: {type: integer}
         - name: export
           in: query
           description: Includes the encoded form that the test kit replays.
@@ -489,6 +499,80 @@ paths:
               schema: {$ref: "#/components/schemas/Outcome"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/reset:
+    post:
+      operationId: resetRun
+      summary: Reopen a failed run at an earlier position of its history
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Reset"}
+      responses:
+        "202":
+          description: The outcome is reset, or resettable for a dry run.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-batches/reset:
+    post:
+      operationId: resetRuns
+      summary: Reset up to 1,000 runs
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/RunBatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RunBatchResults"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-batches/cancel:
+    post:
+      operationId: cancelRuns
+      summary: Cancel up to 1,000 runs
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/RunBatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RunBatchResults"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-batches/terminate:
+    post:
+      operationId: terminateRuns
+      summary: Terminate up to 1,000 runs
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/RunBatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RunBatchResults"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-batches/resume:
+    post:
+      operationId: resumeRuns
+      summary: Resume up to 1,000 runs
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/RunBatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RunBatchResults"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-batches/timeouts/hold:
+    post:
+      operationId: holdTimeoutsOfRuns
+      summary: Hold the timeouts of up to 1,000 runs
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/RunBatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RunBatchResults"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-batches/timeouts/release:
+    post:
+      operationId: releaseTimeoutsOfRuns
+      summary: Release the holds of up to 1,000 runs
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/RunBatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RunBatchResults"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/dead-letters:
     get:
@@ -1080,6 +1164,16 @@ components:
       in: query
       description: Only runs that show a failure of this type.
       schema: {type: string}
+    lacksVersionFilter:
+      name: lacksVersion
+      in: query
+      description: CHANGE:VERSION. Only open runs that have not recorded that version or a later one.
+      schema: {type: string}
+    needsVersionCallFilter:
+      name: needsVersionCall
+      in: query
+      description: Only open runs that would park on code without a call for this change.
+      schema: {type: string}
     retryingStepFilter:
       name: retryingStep
       in: query
@@ -1145,7 +1239,42 @@ components:
       in: query
       description: The nextPageToken of the previous page. A list ends when that is null.
       schema: {type: string}
+  requestBodies:
+    RunBatch:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [runs]
+            properties:
+              runs:
+                description: Each has a runId, and the fields of the request for one run.
+                type: array
+                minItems: 1
+                maxItems: 1000
+                items: {type: object, required: [runId], properties: {runId: {type: string}}}
   responses:
+    RunBatchResults:
+      description: The answer for each run in the order of the request, with its HTTP status.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [results]
+            properties:
+              results:
+                type: array
+                items:
+                  type: object
+                  required: [status]
+                  properties:
+                    status: {type: integer}
+                    outcome: {type: string}
+                    position: {type: integer}
+                    title: {type: string}
+                    code: {type: string}
+                    detail: {type: string}
     NotFound:
       description: The run, key, event, webhook, node or partition does not exist.
       content:
@@ -1228,7 +1357,9 @@ components:
         outcome:
           type: string
           enum: [started, already_exists, cancel_requested, terminated, resumed, unchanged, acknowledged,
-            closed, loaded, held, released]
+            closed, loaded, held, released, reset, resettable]
+        position: {type: integer, description: The first history position that a reset discards.}
+        detail: {type: string, description: Why a resume gives the failed step no new attempts.}
         conflict: {type: boolean, description: The workflow or input differs from the first start.}
         conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
     StoredBackup:
@@ -1426,11 +1557,22 @@ components:
         failure: {$ref: "#/components/schemas/Failure"}
         failedAt: {type: integer}
         nextAttemptAt: {type: [integer, "null"], description: Null once the backoff has ended.}
+    Reset:
+      type: object
+      properties:
+        position: {type: integer, description: The first position to discard. The default is the failed step.}
+        force: {type: boolean, description: Resets the run even if an effect may repeat.}
+        holdTimeouts: {type: boolean}
+        newIdempotencyKeys: {type: boolean}
+        instanceId: {type: string, description: A precondition.}
+        closedAt: {type: integer, description: A precondition.}
+        dryRun: {type: boolean, description: Changes nothing and claims no key.}
     RunSummary:
       type: object
       required: [runId, workflow, status, startedAt, closedAt]
       properties:
         runId: {type: string}
+        instanceId: {type: string, description: Distinguishes the run from others with its runId.}
         workflow: {type: string}
         status: {$ref: "#/components/schemas/RunStatus"}
         startedAt: {type: integer}
@@ -1446,6 +1588,22 @@ components:
       properties:
         runId: {type: string}
         headers: {$ref: "#/components/schemas/Headers"}
+        instanceId: {type: string, description: Distinguishes the run from others with its runId.}
+        resetCount: {type: integer}
+        resets:
+          description: The last resets whose discarded entries are retained, oldest first.
+          type: array
+          items:
+            type: object
+            required: [number, resetAt, position, discardedCount, forced, newIdempotencyKeys, failure]
+            properties:
+              number: {type: integer}
+              resetAt: {type: integer}
+              position: {type: integer}
+              discardedCount: {type: integer}
+              forced: {type: boolean}
+              newIdempotencyKeys: {type: boolean}
+              failure: {$ref: "#/components/schemas/Failure"}
         workflow: {type: string}
         status: {$ref: "#/components/schemas/RunStatus"}
         startedAt: {type: integer}
@@ -1610,6 +1768,8 @@ components:
          nextPageToken]
       properties:
         runId: {type: string}
+        instanceId: {type: string, description: Distinguishes the run from others with its runId.}
+        resetCount: {type: integer}
         workflow: {type: string}
         status: {$ref: "#/components/schemas/RunStatus"}
         startedAt: {type: integer}

@@ -102,11 +102,12 @@ interface Call {
       return command.hasResume();
     }
 
-    /** OK means that a re-send is in the outbox. A later attempt gets the answer of its target. */
+    /** A later attempt gets the answer to a re-send or a reset that waits for the outbox. */
     @Override
     public boolean isFinal(Response response, boolean inDoubt) {
-      return !command.hasResendDeadLetter()
-          || response.getResult().getCode() != ResultCode.RESULT_CODE_OK;
+      ResultCode code = response.getResult().getCode();
+      return !(command.hasResendDeadLetter() && code == ResultCode.RESULT_CODE_OK)
+          && !(command.hasReset() && code == ResultCode.RESULT_CODE_QUEUED);
     }
 
     @Override

@@ -6,6 +6,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAUTHENTICATED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -434,7 +435,8 @@ public final class ClusterClient {
           operation.resultPending &= Results.isRetryable(response.getResult());
           complete(operation, response);
         } else {
-          operation.resultPending |= response.getResult().getCode() == ResultCode.RESULT_CODE_OK;
+          operation.resultPending |=
+              code == ResultCode.RESULT_CODE_OK || code == ResultCode.RESULT_CODE_QUEUED;
           operation.lastFailure = response.getResult().getMessage();
           backOff(operation);
         }

@@ -1,13 +1,20 @@
 package dev.mailrun.transport.client;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ALREADY_EXISTS;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_KEY_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.RunStatus;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
@@ -77,8 +84,8 @@ final class Idempotency {
    * Returns whether an answer to a retry is also true of an earlier attempt that is in doubt. That
    * attempt may have been applied before the retry, or may still be applied after it.
    */
-  static boolean settlesEarlierAttempt(Command command, ResultCode code) {
-    return switch (code) {
+  static boolean settlesEarlierAttempt(Command command, CommandResult result) {
+    return switch (result.getCode()) {
       case RESULT_CODE_OK,
           RESULT_CODE_STARTED,
           RESULT_CODE_ALREADY_EXISTS,
@@ -88,9 +95,13 @@ final class Idempotency {
           true;
       // These depend on the command alone, so every attempt gets them.
       case RESULT_CODE_PAYLOAD_TOO_LARGE, RESULT_CODE_INVALID_ARGUMENT -> true;
-      // A send's reference ID is checked first, and a mailbox never reopens. In contrast, an
-      // earlier cancellation or termination may be what closed the run.
-      case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED -> command.hasSend();
+      // A send's reference ID is checked first, and only the reset of a failed run reopens a
+      // mailbox.
+      // That fences deliveries. An earlier cancellation or termination may be what closed the run.
+      case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED ->
+          command.hasSend()
+              && !(isClientSend(command) && result.getRunStatus() == RunStatus.RUN_STATUS_FAILED);
+      case RESULT_CODE_RESET_REFUSED -> result.getPermanent() || command.getReset().getDryRun();
       // These hold for every attempt with the same address.
       case RESULT_CODE_KEY_MOVED, RESULT_CODE_KEY_NOT_FOUND -> true;
       // An attempt expires before the purge of a holder that has stored it.
@@ -101,7 +112,7 @@ final class Idempotency {
 
   /** Returns {@code result}, or UNKNOWN if it does not hold for an attempt that is in doubt. */
   static CommandResult applyDoubt(Command command, CommandResult result, boolean inDoubt) {
-    if (!inDoubt || settlesEarlierAttempt(command, result.getCode())) {
+    if (!inDoubt || settlesEarlierAttempt(command, result)) {
       return result;
     }
     String lastResult = result.getCode().name().replace("RESULT_CODE_", "");

@@ -76,8 +76,7 @@ final class SendSequencer {
 
     boolean isSettledBy(CommandResult result) {
       return !Results.isRetryable(result)
-          && (doubtStartNanos.isEmpty()
-              || Idempotency.settlesEarlierAttempt(command, result.getCode()));
+          && (doubtStartNanos.isEmpty() || Idempotency.settlesEarlierAttempt(command, result));
     }
 
     /** Ends the send with its answer, or else with {@code failure}. */
@@ -287,8 +286,7 @@ final class SendSequencer {
 
     @Override
     public boolean isFinal(Response response, boolean inDoubt) {
-      return !inDoubt
-          || Idempotency.settlesEarlierAttempt(first.command, response.getResult().getCode());
+      return !inDoubt || Idempotency.settlesEarlierAttempt(first.command, response.getResult());
     }
 
     @Override

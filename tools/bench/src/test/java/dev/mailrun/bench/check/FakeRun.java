@@ -74,7 +74,8 @@ final class FakeRun implements RunSource {
             Map.of(),
             Optional.empty(),
             false,
-            Map.of());
+            Map.of(),
+            List.of());
     return exists ? Optional.of(run) : Optional.empty();
   }
 

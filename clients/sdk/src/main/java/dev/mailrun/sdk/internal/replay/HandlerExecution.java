@@ -146,9 +146,11 @@ public final class HandlerExecution implements Runnable {
       Payload result = encodeResult(invokeHandler(definition));
       throw cursor.finish("completion", commit -> commit.setComplete(result));
     } catch (TerminalException e) {
-      throw cursor.finish(
-          "failure with " + Failures.describeThrowable(e),
-          commit -> commit.setFail(Failures.captureWithStackTrace(e)));
+      String description = "failure with " + Failures.describeThrowable(e);
+      Failure failure = Failures.captureWithStackTrace(e);
+      throw definition.parksOnFailure() && !signals.isCancellationRequested()
+          ? cursor.parkInsteadOfFailing(description, failure)
+          : cursor.finish(description, commit -> commit.setFail(failure));
     } catch (RunCancelledException e) {
       throw cursor.finish("cancellation", commit -> commit.setCancelled(true));
     }

@@ -1,5 +1,9 @@
 package dev.mailrun.sdk.internal.replay;
 
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_LOOP;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_SCOPE;
+
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
@@ -264,7 +268,12 @@ final class HistoryCursor implements ScopedState {
         (hasVersionDependentValue || historyLength > 0) && lacksCodecRecord();
     boolean needsKeyScheme =
         isParallel && historyLength == 0 && !reachedStep && StepKeys.isSelectingScheme(getTask());
-    if (!buffer.needsCommitBeforeStep() && !needsKeyScheme && !needsCodecRecord) {
+    // Until a commit, a resume can discard the failed step that this one may compensate for.
+    boolean racesResume =
+        getTask().getHasReplacedFailure()
+            && historyLength == getTask().getHistoryLength()
+            && !reachedStep;
+    if (!buffer.needsCommitBeforeStep() && !needsKeyScheme && !needsCodecRecord && !racesResume) {
       parkForSharedValue();
       return false;
     }
@@ -297,6 +306,18 @@ final class HistoryCursor implements ScopedState {
                 .setCause(Failures.createDivergence(runId, position, recorded, attempted))
                 .setPark(true)
                 .setUnknownVersion(MarkerRecorder.isVersionMarker(recorded))));
+  }
+
+  /** Parks the run for a {@code cause} that would fail it, unless committed entries remain. */
+  Suspension parkInsteadOfFailing(String description, Failure cause) {
+    HistoryEntry recorded = peek();
+    if (recorded != null) {
+      return diverge(recorded, description);
+    }
+    boolean canRetryStep = getTask().getStateMachineVersion() > Limits.MIN_SUPPORTED_VERSION;
+    return gate.unwind(
+        createFailure(
+            FailTask.newBuilder().setCause(cause).setPark(true).setReplacesFailure(canRetryStep)));
   }
 
   /** Fails the task if its partition cannot yet record {@code call}, which is new in version 4. */

@@ -4,7 +4,13 @@ import dev.mailrun.protocol.Task;
 
 /** Identifies one history: a generation of one instance of a run ID. */
 public record RunIdentity(
-    String runId, long instanceId, int generation, String workflow, long startedAt) {
+    String runId,
+    long instanceId,
+    int taskGeneration,
+    String workflow,
+    long startedAt,
+    int resetCount,
+    int keyResetNumber) {
   /** Returns the history that {@code task} extends. */
   public static RunIdentity of(Task task) {
     return new RunIdentity(
@@ -12,6 +18,8 @@ public record RunIdentity(
         task.getInstanceId(),
         task.getGeneration(),
         task.getWorkflow(),
-        task.getStartedAt());
+        task.getStartedAt(),
+        task.getResetCount(),
+        task.getKeyResetNumber());
   }
 }

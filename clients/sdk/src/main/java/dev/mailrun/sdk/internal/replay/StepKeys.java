@@ -276,8 +276,10 @@ final class StepKeys implements ScopedState {
   }
 
   static String formatKey(RunIdentity run, String name, long index) {
+    int generation = run.taskGeneration() - run.resetCount();
+    String suffix = run.keyResetNumber() == 0 ? "" : "." + run.keyResetNumber();
     String identity =
-        run.instanceId() + "/" + run.generation() + "/" + index + "/" + run.runId().length();
+        run.instanceId() + "/" + generation + suffix + "/" + index + "/" + run.runId().length();
     return UUID.nameUUIDFromBytes((identity + "/" + run.runId() + name).getBytes(UTF_8)).toString();
   }
 }

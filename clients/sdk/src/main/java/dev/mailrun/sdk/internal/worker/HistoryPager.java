@@ -83,7 +83,8 @@ final class HistoryPager {
     QueryResult page = response.getQueryResult();
     boolean isOfTask =
         page.getRun().getInstanceId() == task.getInstanceId()
-            && page.getRun().getGeneration() == task.getGeneration();
+            && page.getRun().getGeneration() + page.getRun().getResetCount()
+                == task.getGeneration();
     return isOfTask ? HistoryBlocks.expand(page.getHistoryList()) : List.of();
   }
 

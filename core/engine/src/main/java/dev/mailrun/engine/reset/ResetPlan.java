@@ -1,0 +1,249 @@
+package dev.mailrun.engine.reset;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
+import static java.util.Objects.requireNonNull;
+
+import dev.mailrun.engine.child.ChildStops;
+import dev.mailrun.engine.child.Children;
+import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.deadletter.Withdrawal;
+import dev.mailrun.engine.format.FailureState;
+import dev.mailrun.engine.format.Membership;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.outbox.Outbox;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.PriorState;
+import dev.mailrun.protocol.ResetRun;
+import dev.mailrun.protocol.StartChildEntry;
+import dev.mailrun.protocol.WaitEntry;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a reset discards, once nothing forbids it. Planning does not change the run. */
+final class ResetPlan {
+  private final int position;
+  private final List<HistoryEntry> discarded;
+
+  /** The parallel steps at the position, if some of them keep their results. */
+  private final @Nullable StepGroup retainedGroup;
+
+  private @Nullable Withdrawal withdrawal;
+
+  private ResetPlan(HistoryTail tail, int position, @Nullable StepGroup group) throws Refusal {
+    this.position = position;
+    this.discarded = tail.listEntriesFrom(position);
+    this.retainedGroup = group != null && group.isPartlyCompleted() ? group : null;
+  }
+
+  static ResetPlan planReset(Run run, ResetRun request) throws Refusal {
+    checkState(run, request);
+    var tail = new HistoryTail(run.history);
+    ResetPlan plan =
+        request.hasPosition()
+            ? planAtPosition(tail, request.getPosition())
+            : planAtFailedStep(tail);
+    if (plan == null) {
+      throw new Refusal("No step of the run has failed, so position is required");
+    }
+    plan.withdrawal = Withdrawal.prepare(run, HistoryTail.MAX_ITEM_COUNT);
+    if (plan.withdrawal == null) {
+      throw new Refusal(
+          "A reset examines at most %d dead letters, and the run has more that may be resolved"
+              .formatted(HistoryTail.MAX_ITEM_COUNT));
+    }
+    String risk = request.getForce() ? null : plan.findRisk(run, tail);
+    if (risk != null) {
+      throw new Refusal(risk + "; set force to reset anyway");
+    }
+    return plan;
+  }
+
+  /** Plans new attempts for the failed step of an open run, or returns null if it has none. */
+  static @Nullable ResetPlan planRetry(Run run) throws Refusal {
+    var tail = new HistoryTail(run.history);
+    StepGroup group = StepGroup.findLastFailed(tail);
+    if (group == null) {
+      return null;
+    }
+    var plan = new ResetPlan(tail, group.firstPosition(), group);
+    String effect = plan.findDiscardedEffect();
+    if (effect != null) {
+      throw new Refusal(effect);
+    }
+    for (int position = group.endPosition(); position < tail.getLength(); position++) {
+      if (!tail.getEntry(position).hasMarker()) {
+        throw new Refusal("The handler has gone on at position " + position);
+      }
+    }
+    return plan;
+  }
+
+  private static void checkState(Run run, ResetRun request) throws Refusal {
+    RunRecord.Builder record = run.record;
+    if (request.getInstanceId() != 0 && request.getInstanceId() != record.getInstanceId()) {
+      throw new Refusal("The run has another instanceId");
+    }
+    if (run.getStatus() != RUN_STATUS_FAILED) {
+      throw new Refusal(
+          "The run is %s, not failed"
+              .formatted(
+                  run.getStatus().name().replace("RUN_STATUS_", "").toLowerCase(Locale.ROOT)));
+    }
+    if (request.getClosedAt() != 0 && request.getClosedAt() != record.getClosedAt()) {
+      throw new Refusal("The run has another closedAt");
+    }
+    if (record.getHistoryPurged()) {
+      throw new Refusal("The history of the run is purged");
+    }
+    if (Outbox.hasMessage(run)
+        || ChildStops.isRefillDue(run)
+        || UnreadEvents.isSearchingForForward(run)
+        || record.hasReadSearch()) {
+      throw new Refusal("The run has pending deliveries; try again once they are done");
+    }
+  }
+
+  private static @Nullable ResetPlan planAtFailedStep(HistoryTail tail) throws Refusal {
+    StepGroup group = StepGroup.findLastFailed(tail);
+    return group == null ? null : new ResetPlan(tail, group.firstPosition(), group);
+  }
+
+  private static ResetPlan planAtPosition(HistoryTail tail, int position) throws Refusal {
+    if (position > tail.getLength()) {
+      throw new Refusal(
+          "position %d exceeds the history length %d".formatted(position, tail.getLength()));
+    }
+    if (tail.getEntry(position - 1).getCloseMailbox().getHasMore()) {
+      throw new Refusal("position %d is inside one closeMailbox".formatted(position));
+    }
+    // A step's attempts, and the steps of a parallel group, are discarded together.
+    StepGroup group = StepGroup.findEnclosing(tail, position);
+    return new ResetPlan(tail, group == null ? position : group.firstPosition(), group);
+  }
+
+  /** Returns why the reset needs force, or null. */
+  private @Nullable String findRisk(Run run, HistoryTail tail) throws Refusal {
+    String effect = findDiscardedEffect();
+    FailureState failure = run.record.getResetOrBuilder().getFailure();
+    if (effect != null) {
+      return effect;
+    } else if (getWithdrawal().hasTransferredEvents()) {
+      return "Events of the run were re-sent or forwarded to another run";
+    } else if (!run.record.getParentRunId().isEmpty()) {
+      return "The parent run was notified of the failure, and is not notified again";
+    } else if (failure.getStoppedChildren()) {
+      return "A parent close policy has stopped children of the run";
+    } else if (Stream.concat(failure.getMembershipsList().stream(), listMemberships(run).stream())
+        .anyMatch(Membership::getIsSubscription)) {
+      return "The run had subscriptions, and has missed their events";
+    }
+    return run.record.getResetOrBuilder().hasFailure()
+            || run.record.getCompletedDeliveryCount() == 0
+        ? null
+        : findLostOutcome(run, tail);
+  }
+
+  /** A run that failed before state machine version 4 has refused the outcomes of its children. */
+  private @Nullable String findLostOutcome(Run run, HistoryTail tail) throws Refusal {
+    for (HistoryEntry entry : tail.listEntriesFrom(0).subList(0, position)) {
+      StartChildEntry child = entry.getStartChild();
+      if (child.getResult() == RESULT_CODE_STARTED
+          && !Children.hasOutcome(run, child.getInstanceId())) {
+        return "The run failed before release 0.4.0, and may never get the outcome of child \"%s\""
+            .formatted(child.getRunId());
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findDiscardedEffect() {
+    for (int index = 0; index < discarded.size(); index++) {
+      HistoryEntry entry = discarded.get(index);
+      boolean isRetained =
+          retainedGroup != null
+              && position + index < retainedGroup.endPosition()
+              && (entry.hasStep() || retainedGroup.isCompleted(entry.getMarker().getValue()));
+      String effect = isRetained ? null : describeEffect(entry);
+      if (effect != null) {
+        return "It would discard %s at position %d".formatted(effect, position + index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns what may have happened outside the run because of {@code entry}, or null. */
+  private static @Nullable String describeEffect(HistoryEntry entry) {
+    MarkerEntry marker = entry.getMarker();
+    WaitEntry wait = entry.getWait();
+    return switch (entry.getKindCase()) {
+      case STEP ->
+          entry.getStep().hasFailure()
+              ? null
+              : "the completed step \"%s\"".formatted(entry.getStep().getName());
+      case WAIT ->
+          wait.getNamesCount() > 0 && wait.getResolution() == WAIT_RESOLUTION_TIMEOUT
+              ? "a timeout"
+              : null;
+      case START_CHILD -> "the start of a child";
+      case SEND_EVENT -> "a send";
+      case MARKER ->
+          switch (marker.getKind()) {
+            case MARKER_KIND_STEP_START ->
+                "the at-most-once step \"%s\"".formatted(marker.getName());
+            case MARKER_KIND_REPLY -> "a reply";
+            case MARKER_KIND_CANCEL_CHILD -> "the cancellation of a child";
+            default -> null;
+          };
+      case CLOSE_MAILBOX, KEY, BLOCK, KIND_NOT_SET -> null;
+    };
+  }
+
+  /** Returns the memberships at the position. Their order keeps two resets from a deadlock. */
+  List<Membership> listMemberships(Run run) {
+    var membershipsByKey = new TreeMap<String, Membership>();
+    run.record
+        .getResetOrBuilder()
+        .getFailure()
+        .getMembershipsList()
+        .forEach(membership -> membershipsByKey.put(membership.getKey(), membership));
+    for (HistoryEntry entry : discarded.reversed()) {
+      String key = entry.getKey().getKey();
+      PriorState prior = entry.getPriorState();
+      if (entry.hasKey() && prior.getWasInEffect()) {
+        membershipsByKey.put(
+            key,
+            Membership.newBuilder()
+                .setKey(key)
+                .setIsSubscription(prior.getWasSubscription())
+                .build());
+      } else if (entry.hasKey()) {
+        membershipsByKey.remove(key);
+      }
+    }
+    return List.copyOf(membershipsByKey.values());
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  List<HistoryEntry> getDiscarded() {
+    return discarded;
+  }
+
+  @Nullable StepGroup getRetainedGroup() {
+    return retainedGroup;
+  }
+
+  /** Is only for the plan of a failed run. */
+  Withdrawal getWithdrawal() {
+    return requireNonNull(withdrawal);
+  }
+}

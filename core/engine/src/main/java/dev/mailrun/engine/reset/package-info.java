@@ -1,0 +1,2 @@
+/** Reopens a failed run at an earlier position of its history, unless that repeats an effect. */
+package dev.mailrun.engine.reset;

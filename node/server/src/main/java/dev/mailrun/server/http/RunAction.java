@@ -1,0 +1,128 @@
+package dev.mailrun.server.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.ACCEPTED;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResetRun;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+
+/**
+ * A command of an operator, which {@link RunActionRoutes} serves for one run and for a batch.
+ *
+ * @param path the segments after the run ID
+ * @param fields the fields that the body may have
+ * @param builder sets the kind of the command from the body
+ */
+record RunAction(
+    String path,
+    List<String> fields,
+    BiConsumer<Command.Builder, JsonBody> builder,
+    HttpResponseStatus successStatus,
+    String outcome) {
+  static final List<RunAction> ALL =
+      List.of(
+          new RunAction(
+              "cancel",
+              List.of("reason"),
+              (command, body) -> command.getCancelBuilder().setReason(readReason(body)),
+              ACCEPTED,
+              "cancel_requested"),
+          new RunAction(
+              "terminate",
+              List.of("reason"),
+              (command, body) -> command.getTerminateBuilder().setReason(readReason(body)),
+              ACCEPTED,
+              "terminated"),
+          new RunAction(
+              "resume", List.of(), (command, _) -> command.getResumeBuilder(), ACCEPTED, "resumed"),
+          new RunAction(
+              "timeouts/hold", List.of(), (command, _) -> setHold(command, true), OK, "held"),
+          new RunAction(
+              "timeouts/release",
+              List.of(),
+              (command, _) -> setHold(command, false),
+              OK,
+              "released"),
+          new RunAction(
+              "reset",
+              List.of(
+                  "position",
+                  "force",
+                  "holdTimeouts",
+                  "newIdempotencyKeys",
+                  "instanceId",
+                  "closedAt",
+                  "dryRun"),
+              RunAction::setReset,
+              ACCEPTED,
+              "reset"));
+
+  Command createCommand(String runId, JsonBody body) {
+    Command.Builder command = Command.newBuilder().setRunId(runId);
+    builder.accept(command, body);
+    return command.build();
+  }
+
+  /** Writes the fields of the answer to {@code command}, whose {@code result} is OK. */
+  void writeSuccess(JsonGenerator json, Command command, CommandResult result) throws IOException {
+    json.writeStringField(
+        "outcome",
+        result.getUnchanged()
+            ? "unchanged"
+            : command.getReset().getDryRun() ? "resettable" : outcome);
+    if (command.hasReset()) {
+      json.writeNumberField("position", result.getResetPosition());
+    }
+    if (!result.getMessage().isEmpty()) {
+      json.writeStringField("detail", result.getMessage());
+    }
+  }
+
+  private static String readReason(JsonBody body) {
+    return Objects.requireNonNullElse(body.getString("reason"), "");
+  }
+
+  private static void setHold(Command.Builder command, boolean held) {
+    command.getSetTimeoutHoldBuilder().setHeld(held).setRequestToken(createRequestToken());
+  }
+
+  private static void setReset(Command.Builder command, JsonBody body) {
+    ResetRun.Builder reset =
+        command
+            .getResetBuilder()
+            .setForce(body.getBoolean("force"))
+            .setHoldTimeouts(body.getBoolean("holdTimeouts"))
+            .setNewIdempotencyKeys(body.getBoolean("newIdempotencyKeys"))
+            .setInstanceId(readInstanceId(body))
+            .setClosedAt(body.getPositiveLong("closedAt"))
+            .setDryRun(body.getBoolean("dryRun"))
+            .setRequestToken(createRequestToken());
+    int position = body.getInt("position", -1);
+    if (position >= 0) {
+      reset.setPosition(position);
+    }
+  }
+
+  /** Returns 0 if the field is absent. */
+  private static long readInstanceId(JsonBody body) {
+    String text = body.getString("instanceId");
+    if (text != null && !text.matches("(?!0{16})[0-9a-f]{16}")) {
+      throw Problem.invalidArgument(
+          "The field \"instanceId\" must be that of a run: 16 hexadecimal digits");
+    }
+    return text == null ? 0 : HexFormat.fromHexDigitsToLong(text);
+  }
+
+  private static long createRequestToken() {
+    return ThreadLocalRandom.current().nextLong() | 1;
+  }
+}
