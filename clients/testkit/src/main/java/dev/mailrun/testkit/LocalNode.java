@@ -10,6 +10,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.KeyRouting;
+import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -175,10 +176,14 @@ final class LocalNode implements RequestSession {
       case KEYS -> partition.serveKey(work.runId());
       case OUTBOX -> deliverMessage(work.runId());
       default -> {
-        if (worker.canExecute(partition.getWorkflow(work.runId()))) {
-          worker.executeTask(work.runId());
-        } else {
+        if (!worker.canExecute(partition.getWorkflow(work.runId()))) {
+          partition.limits.removeRun(work.runId());
           deferredTasks.add(work);
+        } else if (work.index() != Table.LIMITED) {
+          worker.executeTask(partition.buildTask(work.runId()));
+        } else if (partition.limits.acquirePermit(work.runId()) instanceof Permit permit) {
+          worker.executeTask(
+              partition.buildTask(work.runId()).toBuilder().setPermit(permit).build());
         }
       }
     }
@@ -210,6 +215,9 @@ final class LocalNode implements RequestSession {
       WaitEntry wait = run.getOpenWait();
       return (wait.getNamesCount() == 0 ? "it sleeps" : "it waits for " + wait.getNamesList())
           + (wait.hasDeadline() ? " until " + Instant.ofEpochMilli(wait.getDeadline()) : "");
+    }
+    if (run.hasPermitRequest() && worker.canExecute(run.getWorkflow())) {
+      return "step \"%s\" waits for its rate limit".formatted(run.getPermitRequest().getStepName());
     }
     return worker.canExecute(run.getWorkflow())
         ? "its task failed and awaits a retry"

@@ -22,6 +22,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyReceipt;
+import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -32,6 +33,7 @@ import dev.mailrun.protocol.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Function;
@@ -47,6 +49,7 @@ final class LocalPartition {
   private final Queue<DueWork> dueWork =
       new PriorityQueue<>(
           Comparator.comparingLong(DueWork::dueTime).thenComparingLong(DueWork::sequence));
+  final LocalLimits limits = new LocalLimits(this);
   private long nextSequence;
   private volatile long time;
 
@@ -103,6 +106,9 @@ final class LocalPartition {
   private CommandResult applyToHandle(RunHandle run, Command command) {
     CommandEffects effects = engine.apply(run, command);
     effects.dueIndexes().forEach(index -> schedule(index, run.getRunId(), run.getDueTime(index)));
+    if (run.getDueTime(Table.LIMITED) == Long.MAX_VALUE) {
+      limits.removeRun(run.getRunId());
+    }
     return effects.result();
   }
 
@@ -125,6 +131,17 @@ final class LocalPartition {
 
   String getWorkflow(String runId) {
     return callPinned(runId, RunHandle::getWorkflow);
+  }
+
+  /** Returns null unless the run waits for a permit. */
+  @Nullable PermitRequest findPermitRequest(String runId) {
+    return callPinned(
+            runId,
+            run ->
+                Optional.of(run)
+                    .filter(handle -> handle.getDueTime(Table.LIMITED) != Long.MAX_VALUE)
+                    .map(handle -> requireNonNull(handle.getRun()).record.getPermitRequest()))
+        .orElse(null);
   }
 
   /** Returns the task of a run that has handler work. */

@@ -66,11 +66,11 @@ final class LocalWorker {
   }
 
   /** Runs the handler until the run suspends, closes, continues as new or fails its task. */
-  void executeTask(String runId) {
-    Task task = partition.buildTask(runId);
+  void executeTask(Task task) {
+    String runId = task.getRunId();
     WorkflowDefinition<?> workflow = requireNonNull(workflows.get(task.getWorkflow()));
     KeptHistory history = readKeptHistory(task);
-    boolean reachedStep = false;
+    boolean reachedStep = task.hasPermit();
     CommandResult result;
     do {
       countExecution(runId);

@@ -9,6 +9,7 @@ import dev.mailrun.engine.archive.ArchivedRun;
 import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.query.AcquirePermitsHandler;
 import dev.mailrun.engine.query.DescribeHandler;
 import dev.mailrun.engine.query.DescribeKeyHandler;
 import dev.mailrun.engine.query.FindKeyRoutesHandler;
@@ -52,6 +53,7 @@ public final class QueryHandlers {
       case READ_KEY_REFERENCES -> new ReadKeyReferencesHandler();
       case FIND_KEY_ROUTES -> new FindKeyRoutesHandler();
       case DESCRIBE_KEY -> new DescribeKeyHandler();
+      case ACQUIRE_PERMITS -> new AcquirePermitsHandler();
       case KIND_NOT_SET -> null;
     };
   }

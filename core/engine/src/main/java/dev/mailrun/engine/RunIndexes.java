@@ -4,6 +4,7 @@ import dev.mailrun.engine.deadletter.DeadLetterIndex;
 import dev.mailrun.engine.index.IndexSchema;
 import dev.mailrun.engine.key.KeyIndex;
 import dev.mailrun.engine.label.LabelIndex;
+import dev.mailrun.engine.limit.LimitIndex;
 import dev.mailrun.engine.outbox.OutboxIndex;
 import dev.mailrun.engine.retention.RetentionIndex;
 import dev.mailrun.engine.task.DispatchIndex;
@@ -19,6 +20,7 @@ final class RunIndexes {
           new OutboxIndex(),
           new RetentionIndex(),
           new KeyIndex(),
+          new LimitIndex(),
           new DeadLetterIndex(),
           new LabelIndex());
 

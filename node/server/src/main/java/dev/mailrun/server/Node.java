@@ -175,7 +175,9 @@ public final class Node {
    * @param onServing runs on the loop when the client port is open
    */
   public void start(Runnable onServing) throws IOException {
-    partitions.start(member.getClock(), new DeliveryRouter(client));
+    var router = new DeliveryRouter(client);
+    dispatcher.setRouter(router);
+    partitions.start(member.getClock(), router);
     var lingerPolicy =
         new LingerPolicy(
             environment.loop(),

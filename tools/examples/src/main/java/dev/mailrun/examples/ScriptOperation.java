@@ -17,6 +17,7 @@ import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ParentClosePolicy;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.SendRefusedException;
+import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
@@ -154,15 +155,33 @@ public sealed interface ScriptOperation {
   }
 
   /** Executes a step, which fails for good before the wall time {@code failUntil}. */
-  record Step(String name, @Nullable Long failUntil) implements ScriptOperation {
+  record Step(
+      String name,
+      @Nullable Long failUntil,
+      StepOptions.@Nullable RateLimit rateLimit,
+      StepOptions.@Nullable ConcurrencyLimit concurrencyLimit)
+      implements ScriptOperation {
     record Result(String idempotencyKey, long startedAt) {}
+
+    /** Creates a step without limits. */
+    public Step(String name, @Nullable Long failUntil) {
+      this(name, failUntil, null, null);
+    }
 
     @Override
     public ObjectNode execute(WorkflowContext context) {
+      StepOptions options = StepOptions.DEFAULT;
+      if (rateLimit != null) {
+        options = options.withRateLimit(rateLimit.name(), rateLimit.perSecond());
+      }
+      if (concurrencyLimit != null) {
+        options = options.withConcurrencyLimit(concurrencyLimit.name(), concurrencyLimit.count());
+      }
       Result result =
           context.step(
               name,
               Result.class,
+              options,
               step -> {
                 long startedAt = System.currentTimeMillis();
                 if (failUntil != null && startedAt < failUntil) {

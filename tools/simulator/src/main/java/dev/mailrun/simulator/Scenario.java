@@ -77,6 +77,8 @@ enum Scenario {
   EVENT_DEADLINES(EventDeadlineScenario::run),
   CHILD_POLICIES(ChildPolicyScenario::run),
   RESETS(ResetScenario::run),
+  LIMITS(LimitScenario::runWithFaults),
+  LIMIT_QUEUE(LimitScenario::runQueue),
   RESTORE(RestoreScenario::run),
   BACKED_UP_MOVES(ContinuousBackupScenario.wrap(RandomScenarios::runReconfiguration)),
   BACKED_UP_KEYS(
@@ -140,6 +142,7 @@ enum Scenario {
                       scenario ->
                           !EnumSet.range(REGION_LOSS, RESIZE_WITH_REGION_LOSS).contains(scenario))
                   .filter(scenario -> scenario != CHILD_POLICIES && scenario != MIXED_SPEEDS)
+                  .filter(scenario -> scenario != LIMITS && scenario != LIMIT_QUEUE)
                   .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(

@@ -43,7 +43,7 @@ final class StepScenario {
   private static final int MAX_NODES_WITH_MANY_WORKERS = 8;
 
   /** These cut no worker off from a leader. */
-  private static final List<FaultKind> NODE_FAULTS =
+  static final List<FaultKind> NODE_FAULTS =
       List.of(
           FaultKind.GRACEFUL_RESTART,
           FaultKind.KILL_NODE,

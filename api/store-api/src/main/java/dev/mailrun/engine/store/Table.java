@@ -44,6 +44,8 @@ public enum Table {
   REPLICAS(11),
   /** Keys by the time of their next delivery or expiry. */
   KEYS(20),
+  /** Runs that have requested a permit, by limit and workflow. */
+  LIMITED(24),
   /** Runs by label, and then as in {@link #LISTING}. */
   LABELS(22);
 

@@ -5,6 +5,8 @@ import dev.mailrun.protocol.LabelTexts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -40,6 +42,7 @@ public final class DescribeCommand extends ClientCommand {
         .addTime("Closed", "closedAt")
         .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
         .add("Retrying", DescribeCommand::formatRetryingStep)
+        .add("Permit", DescribeCommand::formatPermitRequest)
         .add("Timeouts", DescribeCommand::formatHolds)
         .add("Events", DescribeCommand::formatEventCounts)
         .add("Keys", DescribeCommand::formatKeys)
@@ -143,5 +146,26 @@ public final class DescribeCommand extends ClientCommand {
 
   private static String formatJson(JsonNode run, String field) {
     return run.hasNonNull(field) ? ApiClient.formatJson(run.get(field)) : "";
+  }
+
+  private static String formatPermitRequest(JsonNode run) {
+    List<String> limits = new ArrayList<>();
+    for (JsonNode limit : run.path("permitRequest").path("limits")) {
+      String value =
+          limit.has("count")
+              ? limit.get("count").asText() + " at a time"
+              : limit.get("perSecond").asText() + " a second";
+      String usage =
+          limit.has("usedCount")
+              ? ", %s used, %s waiting".formatted(limit.get("usedCount"), limit.get("waitingCount"))
+              : "";
+      limits.add(limit.get("name").asText() + " (" + value + usage + ")");
+    }
+    return limits.isEmpty()
+        ? ""
+        : "step "
+            + run.path("permitRequest").path("step").asText()
+            + " needs "
+            + String.join(" and ", limits);
   }
 }

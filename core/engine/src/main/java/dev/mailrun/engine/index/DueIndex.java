@@ -7,8 +7,9 @@ import java.nio.ByteBuffer;
 
 /**
  * The key format of TIMERS, RUNNABLE, PARKED, OUTBOX and RETENTION: slot, length-prefixed workflow,
- * due time, run ID. The workflow is empty except in RUNNABLE and PARKED. Values are empty, except
- * that a TIMERS entry has its group from state machine version 2 on.
+ * due time, run ID. The workflow is empty except in RUNNABLE and PARKED. LIMITED has a queue name
+ * there. Values are empty, except that a TIMERS entry has its group from state machine version 2
+ * on.
  */
 public final class DueIndex {
   private static final int WORKFLOW_OFFSET = RunKeys.SLOT_BYTES + Short.BYTES;

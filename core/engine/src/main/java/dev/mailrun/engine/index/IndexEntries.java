@@ -31,6 +31,7 @@ public final class IndexEntries {
 
   private final IndexSchema schema;
   private final String workflow;
+  private final String queueName;
   private final RunStatus status;
   private final long startedAt;
 
@@ -54,16 +55,21 @@ public final class IndexEntries {
     archiveTime = run == null ? 0 : run.record.getArchiveOrBuilder().getRunTime();
     hasRecord = run != null;
     dueValues = new long[schema.valueCount];
+    String derivedQueueName = "";
     for (int position = 0; position < schema.dueIndexes.length; position++) {
       RunIndex.ByDueTime index = schema.dueIndexes[position];
       long dueTime =
           run == null ? ABSENT : PartitionClock.toIndexTime(run.record, index.deriveDueTime(run));
       dueValues[position] = dueTime;
+      if (run != null && dueTime != ABSENT && index.getTable() == Table.LIMITED) {
+        derivedQueueName = index.deriveQueueName(run);
+      }
       if (schema.groupPositions[position] >= 0) {
         dueValues[schema.groupPositions[position]] =
             run == null || dueTime == ABSENT ? RunIndex.ByDueTime.NO_GROUP : index.deriveGroup(run);
       }
     }
+    queueName = derivedQueueName;
     rowsByTable = run == null ? Map.of() : deriveRows(schema, run);
   }
 
@@ -81,6 +87,11 @@ public final class IndexEntries {
 
   public String getWorkflow() {
     return workflow;
+  }
+
+  /** Returns the queue of the entry in LIMITED, or an empty string. */
+  public String getQueueName() {
+    return queueName;
   }
 
   /** Returns the status, which is unspecified if the run does not exist. */
@@ -146,9 +157,11 @@ public final class IndexEntries {
   public void writeChanges(IndexEntries stored, byte[] runKey, WriteBatch batch) {
     // The run may have been deleted and started again since the last checkpoint.
     boolean replaced = stored.startedAt != startedAt || !stored.workflow.equals(workflow);
+    boolean hasOtherQueue = !stored.queueName.equals(queueName);
     for (int position = 0; position < schema.dueIndexes.length; position++) {
       int group = getGroupAt(position);
       if (replaced
+          || (hasOtherQueue && schema.dueIndexes[position].getTable() == Table.LIMITED)
           || stored.dueValues[position] != dueValues[position]
           || stored.getGroupAt(position) != group) {
         replaceKey(
@@ -216,10 +229,12 @@ public final class IndexEntries {
 
   private byte @Nullable [] encodeDueKey(int position, byte[] runKey) {
     long dueTime = dueValues[position];
-    return dueTime == ABSENT
-        ? null
-        : DueIndex.encodeKey(
-            runKey, schema.dueIndexes[position].isKeyedByWorkflow() ? workflow : "", dueTime);
+    if (dueTime == ABSENT) {
+      return null;
+    }
+    RunIndex.ByDueTime index = schema.dueIndexes[position];
+    String name = index.getTable() == Table.LIMITED ? queueName : "";
+    return DueIndex.encodeKey(runKey, index.isKeyedByWorkflow() ? workflow : name, dueTime);
   }
 
   private byte @Nullable [] encodeListingKey(byte[] runKey) {

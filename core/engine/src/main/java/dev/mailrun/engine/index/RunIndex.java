@@ -35,6 +35,14 @@ public sealed interface RunIndex {
       return NO_GROUP;
     }
 
+    /**
+     * Returns what the key of a run that has an entry holds in place of a workflow. Only LIMITED
+     * has such names.
+     */
+    default String deriveQueueName(Run run) {
+      return "";
+    }
+
     default boolean isKeyedByWorkflow() {
       return false;
     }

@@ -21,6 +21,7 @@ import dev.mailrun.engine.item.Match;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.label.Labels;
+import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -103,6 +104,7 @@ public final class Lifecycle {
           .clearAwaitingForwards();
       setFailure(
           run, Failure.newBuilder().setType("Cancelled").setMessage(cancel.getReason()).build());
+      PermitRequests.endIfCancelled(run);
       if (!run.record.getOpenWait().getShielded()) {
         cancelOpenWait(run, now);
       }
@@ -210,6 +212,7 @@ public final class Lifecycle {
         .setFinalStatus(status)
         .setClosedAt(now)
         .clearDispatchAt()
+        .clearPermitRequest()
         .clearHasReplacedFailure()
         // A run that was reset has notified its parent of the failure.
         .setParentNotificationPending(

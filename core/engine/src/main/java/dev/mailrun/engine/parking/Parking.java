@@ -56,6 +56,7 @@ public final class Parking {
             ? addJitter(FIRST_PARKED_DELAY_MILLIS << parkedAttemptCount, run)
             : FIRST_RETRY_DELAY_MILLIS << (failureCount - 1);
     run.record
+        .clearPermitRequest()
         .setTaskFailure(run.payloads.replaceFailure(run.record.getTaskFailure(), cause))
         .setTaskFailureCount(failureCount)
         .setParked(parked)

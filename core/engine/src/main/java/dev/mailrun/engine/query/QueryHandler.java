@@ -4,7 +4,8 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Query;
 
 /** Everything that a node knows about one kind of query. A handler has no state. */
-public sealed interface QueryHandler permits RunQueryHandler, ListingHandler {
+public sealed interface QueryHandler
+    permits RunQueryHandler, ListingHandler, AcquirePermitsHandler {
   default Permission getPermission() {
     return Permission.READ;
   }

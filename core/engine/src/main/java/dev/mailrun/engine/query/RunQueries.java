@@ -82,6 +82,9 @@ final class RunQueries {
     if (record.hasOpenWait()) {
       description.setOpenWait(record.getOpenWait());
     }
+    if (record.hasPermitRequest()) {
+      description.setPermitRequest(record.getPermitRequest());
+    }
     if (record.hasForwarding()) {
       description.setFollowUpRunId(Outbox.getFollowUpRunId(run));
     }

@@ -13,6 +13,7 @@ import static dev.mailrun.engine.command.Checks.createInvalid;
 
 import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.label.LabelChecks;
+import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.HistoryEntry;
@@ -50,6 +51,9 @@ final class CommitValidator {
     checkPayload("statusValue", commit.getStatusValue());
     checkFailure(commit.getFail());
     LabelChecks.checkChanges(commit);
+    if (commit.hasPermitRequest()) {
+      PermitRequests.validateRequest(commit);
+    }
     UnreadEventPolicy policy = commit.getUnreadEventPolicy();
     checkText("followUpWorkflow", policy.getFollowUpWorkflow(), Limits.MAX_NAME_BYTES);
     checkCount("discardedNames", policy.getDiscardedNamesCount(), Limits.MAX_NAME_COUNT);

@@ -10,7 +10,7 @@ public final class DispatchIndex implements RunIndex.ByDueTime {
   public static final DispatchIndex RUNNABLE = new DispatchIndex(Table.RUNNABLE);
   public static final DispatchIndex PARKED = new DispatchIndex(Table.PARKED);
 
-  static final List<Table> TABLES = List.of(Table.RUNNABLE, Table.PARKED);
+  static final List<Table> TABLES = List.of(Table.RUNNABLE, Table.PARKED, Table.LIMITED);
 
   private final Table table;
 
@@ -25,7 +25,9 @@ public final class DispatchIndex implements RunIndex.ByDueTime {
 
   @Override
   public long deriveDueTime(Run run) {
-    return run.record.getParked() == (table == Table.PARKED) && run.hasHandlerWork()
+    return run.record.getParked() == (table == Table.PARKED)
+            && run.hasHandlerWork()
+            && !run.record.hasPermitRequest()
         ? run.record.getDispatchAt()
         : Long.MAX_VALUE;
   }

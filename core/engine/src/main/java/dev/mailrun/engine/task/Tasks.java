@@ -18,6 +18,7 @@ import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.label.Labels;
 import dev.mailrun.engine.lifecycle.Cancellations;
 import dev.mailrun.engine.lifecycle.Lifecycle;
+import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.engine.outbox.KeyMessages;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.parking.Parking;
@@ -191,6 +192,7 @@ public final class Tasks {
       }
     }
     run.mailbox.clearPreloadedPayloads();
+    PermitRequests.recordCommit(run, commit, context.now());
     endGeneration(run, commit, context);
     if (!run.hasHandlerWork() || run.getTaskGeneration() != commit.getGeneration()) {
       run.record.clearRunnableSince().clearBackupBuilds();
@@ -209,7 +211,7 @@ public final class Tasks {
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)
             .setTaskContinues(
-                run.hasHandlerWork() && !endsGeneration && !parked && !needsOtherWorker);
+                run.hasHandlerWork() && !endsGeneration && !parked && !needsOtherWorker && !commit.hasPermitRequest());
     RepeatedCommits.recordCommit(run, commit, result.getTaskContinues(), context);
     if (resolved != null && !needsOtherWorker) {
       result.setResolvedEntry(resolved);

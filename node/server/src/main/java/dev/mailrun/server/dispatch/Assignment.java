@@ -50,6 +50,9 @@ final class Assignment {
   /** Of a task that a sweep over parked runs awaits: runs at its end. */
   @Nullable Runnable sweepListener;
 
+  /** Of a concurrency limit, until the task has recorded its step. */
+  LimitQueue.@Nullable HeldPermits heldPermits;
+
   /** Whether the task was released or lost before its first command. */
   boolean wasAbandoned;
 
@@ -104,6 +107,14 @@ final class Assignment {
   void recordTaskLoss() {
     if (!run.isClosed()) {
       build.onTaskLost();
+    }
+  }
+
+  /** Frees the permits of a step that has ended, or will not start. */
+  void releasePermits() {
+    if (heldPermits != null) {
+      heldPermits.release();
+      heldPermits = null;
     }
   }
 

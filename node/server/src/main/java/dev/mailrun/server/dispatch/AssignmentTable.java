@@ -1,14 +1,18 @@
 package dev.mailrun.server.dispatch;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.engine.task.RepeatedCommits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
@@ -86,9 +90,11 @@ final class AssignmentTable {
   }
 
   /** Sends the task of an unassigned run that has handler work, and takes over the run's pin. */
-  Assignment assign(RunHandle run, WorkerSession worker) {
-
+  Assignment assign(RunHandle run, WorkerSession worker, @Nullable Permit permit) {
     Task.Builder builder = router.buildTask(run, worker, createToken());
+    if (permit != null) {
+      builder.setPermit(permit);
+    }
     BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
     Task task = builder.build();
     Assignment assignment =
@@ -199,10 +205,16 @@ final class AssignmentTable {
       transition(assignment, State.COMMITTING);
       assignment.build.onCommand(command);
       CommitSummary commit = CommitSummary.of(worker, request);
+      boolean usesPermits =
+          assignment.heldPermits != null && PermitRequests.usesPermit(command.getCommit());
       leadership.submit(
           FailureCommands.addDecodeFailureBuild(command, worker.hello),
           assignment.isExpedited(command, getNanoTime()),
           result -> {
+            if (result.getCode() == ResultCode.RESULT_CODE_OK
+                && (usesPermits || !result.getTaskContinues())) {
+              assignment.releasePermits();
+            }
             onCommandResult(assignment, commit, result);
             callback.accept(result);
           });
@@ -250,11 +262,13 @@ final class AssignmentTable {
       hints.clearWorkerLosses(runId);
       hints.clearDeclinesWithoutMarker(runId, assignment.worker.hello, commit.endsGeneration());
       assignment.markStarted(getNanoTime(), false);
-      if (commit.cachedHandler() != null && !result.getTaskContinues()) {
-        assignment.worker.firstCachedHandlerNumber =
-            Math.max(assignment.worker.firstCachedHandlerNumber, commit.firstCachedHandlerNumber());
-        hints.putCachedHandler(runId, commit.cachedHandler());
-      }
+    }
+    if (result.getCode() == ResultCode.RESULT_CODE_OK
+        && commit.cachedHandler() != null
+        && !result.getTaskContinues()) {
+      assignment.worker.firstCachedHandlerNumber =
+          Math.max(assignment.worker.firstCachedHandlerNumber, commit.firstCachedHandlerNumber());
+      hints.putCachedHandler(runId, commit.cachedHandler());
     }
     if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING && commit.retriesStep()) {
       leadership.getContext().metrics().countCancellationRetry();
@@ -276,6 +290,7 @@ final class AssignmentTable {
       return;
     }
     if (isIdle && assignment.getState() == State.EXECUTING) {
+      assignment.releasePermits();
       unassign(assignment);
     } else {
       revoke(assignment);
@@ -410,6 +425,15 @@ final class AssignmentTable {
       getPool(assignment).removeAssignment();
       assignmentsByRunId.remove(assignment.run.getRunId());
       assignmentsByCounter.remove(assignment.token.getCounter());
+      if (assignment.heldPermits != null) {
+        // The step may go on until its worker has learned of the end, or has lost its lease.
+        leadership
+            .getContext()
+            .loop()
+            .schedule(
+                MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS),
+                assignment.heldPermits::release);
+      }
       if (leadership.isActive()) {
         onRunUnassigned.accept(assignment);
         if (assignment.sweepListener != null) {
@@ -432,7 +456,7 @@ final class AssignmentTable {
     return poolsByWorkflow.apply(assignment.workflow);
   }
 
-  private TaskToken createToken() {
+  TaskToken createToken() {
     return TaskToken.newBuilder()
         .setPartitionId(leadership.getReplica().getGroupId())
         .setTerm(leadership.getTerm())

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.TextFormat;
+import dev.mailrun.protocol.AcquirePermits;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.LimitStatus;
+import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
@@ -19,6 +22,7 @@ import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.server.environment.WorkflowMetrics;
+import dev.mailrun.server.partition.CommandRouter;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.transport.EventLoop;
@@ -69,6 +73,7 @@ public final class Dispatcher {
   private final Map<Integer, PartitionDispatcher> partitionsById = new LinkedHashMap<>();
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
+  private @Nullable CommandRouter router;
   private long turnStartNanos;
   private long lastActivityNanos;
   private long pauseRecoveryEndNanos;
@@ -132,6 +137,31 @@ public final class Dispatcher {
     }
   }
 
+  /** Sets the route to the leaders of limits, before the first leadership. */
+  public void setRouter(CommandRouter router) {
+    this.router = router;
+  }
+
+  /** Answers a valid request for permits of a limit whose slot {@code leadership} has. */
+  public void acquirePermits(
+      Leadership leadership, AcquirePermits request, Consumer<QueryResult> callback) {
+    requireNonNull(partitionsById.get(leadership.getReplica().getGroupId()))
+        .getIssuer()
+        .acquirePermits(request, callback);
+  }
+
+  /** Adds the state of its limits to the description of a run that has requested a permit. */
+  public QueryResult addLimitStatuses(Leadership leadership, QueryResult result) {
+    PartitionDispatcher partition = partitionsById.get(leadership.getReplica().getGroupId());
+    if (partition == null || !result.getRun().hasPermitRequest()) {
+      return result;
+    }
+    List<LimitStatus> statuses = partition.getLimits().listStatuses(result.getRun());
+    return result.toBuilder()
+        .setRun(result.getRun().toBuilder().addAllLimitStatuses(statuses))
+        .build();
+  }
+
   /** Notes that workers can connect from now on. */
   public void onClientPortOpened() {
     reconnectPeriod.onClientPortOpened();
@@ -150,6 +180,7 @@ public final class Dispatcher {
             reconnectPeriod,
             this::activatePool,
             this::listInstanceIds,
+            () -> requireNonNull(router),
             () -> partitionsById.remove(partitionId));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
@@ -312,8 +343,7 @@ public final class Dispatcher {
           && !TaskTokens.isAfter(
               request.getTaskToken(), replica.getGroupId(), leadership.getTerm())) {
         leadership.loadRun(
-            reclaim.getRunId(),
-            run -> callback.accept(partition.getAssignments().reclaim(run, session, reclaim)));
+            reclaim.getRunId(), run -> callback.accept(partition.reclaim(run, session, reclaim)));
         return;
       }
     }

@@ -1,9 +1,15 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.ReclaimTask;
+import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.limit.PermitIssuer;
+import dev.mailrun.server.partition.CommandRouter;
 import dev.mailrun.server.partition.Leadership;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the runnable runs of one leadership into the queues of their workflows, and polls those. */
@@ -21,6 +28,8 @@ final class PartitionDispatcher implements Leadership.Service {
   private final PauseDetector pauseDetector;
   private final BuildTracker builds;
   private final AssignmentTable assignments;
+  private final LimitDispatcher limits;
+  private final PermitIssuer issuer;
   private final Runnable onEnd;
   private final Map<String, WorkflowQueue> queuesByWorkflow = new HashMap<>();
 
@@ -35,6 +44,7 @@ final class PartitionDispatcher implements Leadership.Service {
       ReconnectPeriod reconnectPeriod,
       Function<String, WorkerPool> poolsByWorkflow,
       BuildTracker.AttachedWorkers attachedWorkers,
+      Supplier<CommandRouter> commandRouter,
       Runnable onEnd) {
     this.leadership = leadership;
     this.router =
@@ -44,6 +54,8 @@ final class PartitionDispatcher implements Leadership.Service {
     this.builds = new BuildTracker(leadership, attachedWorkers);
     this.assignments =
         new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
+    this.limits = new LimitDispatcher(router, assignments, this::findPool, commandRouter);
+    this.issuer = new PermitIssuer(leadership);
     this.onEnd = onEnd;
     this.policy = leadership.getEngine().getPolicy();
   }
@@ -58,6 +70,28 @@ final class PartitionDispatcher implements Leadership.Service {
 
   AssignmentTable getAssignments() {
     return assignments;
+  }
+
+  LimitDispatcher getLimits() {
+    return limits;
+  }
+
+  PermitIssuer getIssuer() {
+    return issuer;
+  }
+
+  private @Nullable WorkerPool findPool(String workflow) {
+    WorkflowQueue queue = queuesByWorkflow.get(workflow);
+    return queue == null ? null : queue.getPool();
+  }
+
+  /** See {@link AssignmentTable#reclaim}. */
+  Response.Builder reclaim(RunHandle run, WorkerSession worker, ReclaimTask request) {
+    Response.Builder response = assignments.reclaim(run, worker, request);
+    if (response.hasTaskToken()) {
+      limits.onTaskReclaimed(requireNonNull(assignments.findAssignment(request.getRunId())));
+    }
+    return response;
   }
 
   /** Starts to queue the runs of a workflow. Until then they are only in the due indexes. */
@@ -85,7 +119,7 @@ final class PartitionDispatcher implements Leadership.Service {
 
   @Override
   public void onDue(Table index, RunHandle run, long expiredDeadline) {
-    if ((index != Table.RUNNABLE && index != Table.PARKED)
+    if ((index != Table.RUNNABLE && index != Table.PARKED && index != Table.LIMITED)
         || assignments.isAssigned(run.getRunId())) {
       return;
     }
@@ -123,6 +157,10 @@ final class PartitionDispatcher implements Leadership.Service {
 
   /** Returns the queue of the run, or null if it has no work or its workflow has no queue. */
   private @Nullable WorkflowQueue enqueue(RunHandle run, boolean isLive, long expiredDeadline) {
+    if (run.getDueTime(Table.LIMITED) != Long.MAX_VALUE) {
+      limits.addRun(run);
+      return null;
+    }
     boolean hasWork = run.getDueTime(WorkflowQueue.getIndex(run)) != Long.MAX_VALUE;
     WorkflowQueue queue = hasWork ? activateQueue(run.getWorkflow()) : null;
     if (queue != null) {
@@ -151,6 +189,7 @@ final class PartitionDispatcher implements Leadership.Service {
     }
     builds.poll();
     retryRunsIfVersionsChanged();
+    limits.poll(reclaimWindow.isOpen());
     for (WorkflowQueue queue : List.copyOf(activeQueues)) {
       queue.poll();
       if (queue.isIdle()) {
@@ -191,7 +230,7 @@ final class PartitionDispatcher implements Leadership.Service {
 
   int countWaitingRuns(String workflow) {
     WorkflowQueue queue = queuesByWorkflow.get(workflow);
-    return queue == null ? 0 : queue.countWaitingRuns();
+    return queue == null ? 0 : queue.countWaitingRuns() + limits.countWaitingRuns(workflow);
   }
 
   @Override
@@ -199,5 +238,7 @@ final class PartitionDispatcher implements Leadership.Service {
     onEnd.run();
     assignments.onLeadershipEnd();
     builds.onLeadershipEnd();
+    limits.close();
+    issuer.close();
   }
 }

@@ -93,7 +93,8 @@ final class ReclaimWindow {
   /** Returns whether an earlier leader may have assigned {@code run}, which has handler work. */
   boolean isInherited(RunHandle run) {
     // The retry time of a failed task is later than the entry that set it, and a resume resets it.
-    return run.getDueTime(Table.RUNNABLE) <= startLogTime || run.hasTaskFailure();
+    return Math.min(run.getDueTime(Table.RUNNABLE), run.getDueTime(Table.LIMITED)) <= startLogTime
+        || run.hasTaskFailure();
   }
 
   void addWorker(WorkerSession worker) {

@@ -328,7 +328,7 @@ final class WorkflowQueue {
     if (worker == null) {
       run.unpin();
     } else {
-      Assignment assignment = assignments.assign(run, worker);
+      Assignment assignment = assignments.assign(run, worker, null);
       assignment.isRedelivery = candidate.isRedelivery();
       trackSweptTask(candidate, assignment);
       leadership.getScheduler().chargeBytes(candidate.isLive() ? 0 : pool.getRecentTaskBytes());

@@ -3,14 +3,20 @@ package dev.mailrun.server.environment;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.mailrun.protocol.LimitStatus;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.transport.EventLoop;
+import dev.mailrun.protocol.StepLimit;
+import dev.mailrun.protocol.StepLimits;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -24,6 +30,8 @@ public final class NodeMetrics {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
+  private static final int MAX_METERED_LIMITS = 256;
+
   private final MeterRegistry registry;
   private final WorkflowMetrics workflows;
   private final Timer ackLatency;
@@ -33,6 +41,8 @@ public final class NodeMetrics {
   private final Counter lostTasks;
   private final Counter cancellationRetries;
   private final Map<ResultCode, Counter> sendCounters = new EnumMap<>(ResultCode.class);
+
+  private int limitCount;
 
   public NodeMetrics(MeterRegistry registry, EventLoop loop) {
     this.registry = registry;
@@ -80,6 +90,34 @@ public final class NodeMetrics {
   public void recordTimeout(long decisionLatenessMillis, long recordLatenessMillis) {
     decisionLateness.record(decisionLatenessMillis, MILLISECONDS);
     recordLateness.record(recordLatenessMillis, MILLISECONDS);
+  }
+
+  /** Registers the meters of a limit, unless too many have some. The result removes them. */
+  public Runnable addLimit(Supplier<LimitStatus> status) {
+    if (limitCount == MAX_METERED_LIMITS) {
+      return () -> {};
+    }
+    limitCount++;
+    StepLimit limit = status.get().getLimit();
+    Tags tags = Tags.of("limit", limit.getName(), "kind", StepLimits.formatKind(limit));
+    List<Meter> meters =
+        List.of(
+            Gauge.builder("mailrun.limit.value", () -> StepLimits.getValue(status.get().getLimit()))
+                .description("The rate or count of a limit on steps")
+                .tags(tags)
+                .register(registry),
+            Gauge.builder("mailrun.limit.used", () -> status.get().getUsedCount())
+                .description("Permits that are held, or were issued in the last second")
+                .tags(tags)
+                .register(registry),
+            Gauge.builder("mailrun.limit.waiting.runs", () -> status.get().getWaitingCount())
+                .description("Runs that wait for a permit")
+                .tags(tags)
+                .register(registry));
+    return () -> {
+      limitCount--;
+      meters.forEach(registry::remove);
+    };
   }
 
   public void countDispatchedTask() {

@@ -6,6 +6,7 @@ import dev.mailrun.protocol.DeadLetterDetail;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.LabelTexts;
+import dev.mailrun.protocol.LimitStatus;
 import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.ResetDescription;
@@ -13,9 +14,11 @@ import dev.mailrun.protocol.RetryingStep;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunKey;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.StepLimit;
 import dev.mailrun.protocol.WaitEntry;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /** The JSON form of runs and events. Each method writes fields into the current object. */
 final class RunJson {
@@ -89,6 +92,9 @@ final class RunJson {
       json.writeEndObject();
     } else {
       json.writeNullField("openWait");
+    }
+    if (run.hasPermitRequest()) {
+      writePermitRequest(json, run);
     }
     Json.writeList(json, "keys", run.getKeysList(), RunJson::writeKey);
     json.writeBooleanField("cancelRequested", run.getCancelRequested());
@@ -225,5 +231,34 @@ final class RunJson {
     } else {
       json.writeNullField(field);
     }
+  }
+
+  private static void writePermitRequest(JsonGenerator json, RunDescription run)
+      throws IOException {
+    json.writeObjectFieldStart("permitRequest");
+    json.writeStringField("step", run.getPermitRequest().getStepName());
+    json.writeNumberField("requestedAt", run.getPermitRequest().getRequestedAt());
+    json.writeArrayFieldStart("limits");
+    for (StepLimit requested : run.getPermitRequest().getLimitsList()) {
+      Optional<LimitStatus> status =
+          run.getLimitStatusesList().stream()
+              .filter(known -> known.getLimit().hasCount() == requested.hasCount())
+              .findAny();
+      StepLimit limit = status.map(LimitStatus::getLimit).orElse(requested);
+      json.writeStartObject();
+      json.writeStringField("name", limit.getName());
+      if (limit.hasCount()) {
+        json.writeNumberField("count", limit.getCount());
+      } else {
+        json.writeNumberField("perSecond", limit.getPerSecond());
+      }
+      if (status.isPresent()) {
+        json.writeNumberField("usedCount", status.get().getUsedCount());
+        json.writeNumberField("waitingCount", status.get().getWaitingCount());
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
   }
 }

@@ -175,6 +175,11 @@ public final class Leadership {
     proposer.enqueue(command, callback);
   }
 
+  /** Reports true once a majority has confirmed this leadership after the call. */
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    reader.confirmLeadership(callback);
+  }
+
   /** Returns why no query, task or due work may touch the runs now, or null if they may. */
   public @Nullable CommandResult findRefusal() {
     if (engine.isRestoring() || isAwaitingRestore()) {

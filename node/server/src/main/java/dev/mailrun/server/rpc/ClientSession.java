@@ -66,6 +66,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   private long lastProgressNanos;
   private OptionalLong lastSentNanos = OptionalLong.empty();
+
+  /** Converts a time of this node to one of the worker that is not later. */
+  private long workerClockOffsetNanos;
+
   private boolean isHandshakePending = true;
   private boolean closed;
 
@@ -255,6 +259,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
     if (frame.hasSentNanos()) {
       lastSentNanos = OptionalLong.of(frame.getSentNanos());
+      workerClockOffsetNanos = frame.getSentNanos() - lastFrameNanos;
     }
     if (frame.getPing()) {
       getOutput();
@@ -420,8 +425,15 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   @Override
   public void sendTask(Task task) {
-    getOutput().addTask(task);
+    getOutput().addTask(task.getPermit().hasExpiresAtNanos() ? convertPermitExpiry(task) : task);
     flushIfFull();
+  }
+
+  private Task convertPermitExpiry(Task task) {
+    long expiryNanos = task.getPermit().getExpiresAtNanos() + workerClockOffsetNanos;
+    return task.toBuilder()
+        .setPermit(task.getPermit().toBuilder().setExpiresAtNanos(expiryNanos))
+        .build();
   }
 
   @Override

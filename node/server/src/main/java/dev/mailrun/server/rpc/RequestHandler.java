@@ -281,6 +281,10 @@ public final class RequestHandler {
     if (leadership == null) {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
+    if (query.hasAcquirePermits()) {
+      acquirePermits(session, request, leadership);
+      return null;
+    }
     boolean hasWait = Queries.getWaitMillis(query) > 0;
     boolean isLongPoll = hasWait && admission.admitRead(true);
     // Requests that no handler answers can fill the limit of long polls. A reply that exists needs
@@ -304,7 +308,7 @@ public final class RequestHandler {
           } else if (result.hasReceiver() && partitions.getDeliveryGate().isBlocked()) {
             responder.accept(NodeResults.DELIVERIES_BLOCKED);
           } else {
-            QueryResult marked = UnhostedWorkflows.markResult(result, dispatcher::hasNoWorker);
+            QueryResult marked = UnhostedWorkflows.markResult(dispatcher.addLimitStatuses(leadership, result), dispatcher::hasNoWorker);
             QueryResult answer =
                 session.hasEarlierCodec() ? EarlierClients.checkResult(marked) : marked;
             session.respond(Response.newBuilder().setId(requestId).setQueryResult(answer).build());
@@ -313,6 +317,22 @@ public final class RequestHandler {
     Query admitted = isWaitRefused ? Queries.withWaitMillis(query, 0) : query;
     session.startQuery(requestId, new QueryExecution(leadership, admitted, session, onResult));
     return null;
+  }
+
+  /** It needs no admission: only nodes send it, and each of their queues has at most two open. */
+  private void acquirePermits(ClientSession session, Request request, Leadership leadership) {
+    long requestId = request.getId();
+    var responder = new Responder(session, request);
+    dispatcher.acquirePermits(
+        leadership,
+        request.getQuery().getAcquirePermits(),
+        result -> {
+          if (result.hasPermitGrant()) {
+            session.respond(Response.newBuilder().setId(requestId).setQueryResult(result).build());
+          } else {
+            responder.accept(Results.create(result.getCode(), result.getMessage()));
+          }
+        });
   }
 
   static CommandResult createDenial(Permission permission) {

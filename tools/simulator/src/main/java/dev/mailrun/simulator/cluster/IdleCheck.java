@@ -17,7 +17,13 @@ import java.util.Set;
 public final class IdleCheck {
   private static final Set<Table> DUE_INDEXES =
       EnumSet.of(
-          Table.TIMERS, Table.RUNNABLE, Table.PARKED, Table.OUTBOX, Table.RETENTION, Table.KEYS);
+          Table.TIMERS,
+          Table.RUNNABLE,
+          Table.PARKED,
+          Table.OUTBOX,
+          Table.RETENTION,
+          Table.KEYS,
+          Table.LIMITED);
   private static final List<String> ZERO_GAUGES =
       List.of(
           "mailrun.read.reserved.bytes",

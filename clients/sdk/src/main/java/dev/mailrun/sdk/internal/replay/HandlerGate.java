@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,11 @@ final class HandlerGate {
   /** Returns the task for which the handler is running, which changes when it is resumed. */
   Task getTask() {
     return FirstWorkers.applyAssumptions(Objects.requireNonNull(owner).getTask(), assumptions);
+  }
+
+  /** Returns {@link TaskOwner#isPermitExpired} of the current task. */
+  BooleanSupplier getPermitExpiry() {
+    return Objects.requireNonNull(owner)::isPermitExpired;
   }
 
   /** Returns cluster time, or {@code wallClockMillis} if the task does not state it. */

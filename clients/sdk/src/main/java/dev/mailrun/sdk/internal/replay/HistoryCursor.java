@@ -12,6 +12,8 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.Permit;
+import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
@@ -279,6 +281,23 @@ final class HistoryCursor implements ScopedState {
     }
     awaitAnswer(drainBuffer(commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
     return true;
+  }
+
+  /** Returns the task's permit, unless it has none or an earlier call has used it. */
+  @Nullable Permit findPermit() {
+    Task task = getTask();
+    return task.hasPermit() && hasOnlyMarkersFrom(task.getHistoryLength())
+        ? task.getPermit()
+        : null;
+  }
+
+  /** Ends the task with {@code request}. It returns if a later task resumes this handler. */
+  void awaitPermit(PermitRequest request) {
+    requireVersion4("a limit on a step");
+    // If a replay has outlasted one permit, the next one should find the handler at its step.
+    boolean prefersBlocking =
+        findPermit() != null || (gate.expectsResumption() && replayCost >= BLOCKING_REPLAY_COST);
+    awaitAnswer(drainBuffer(commit -> commit.setPermitRequest(request)), prefersBlocking);
   }
 
   void onStepStart() {

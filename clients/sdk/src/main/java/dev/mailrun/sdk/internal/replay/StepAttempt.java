@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /** One execution of a step's function, on any thread. */
 final class StepAttempt implements StepContext {
@@ -15,13 +16,15 @@ final class StepAttempt implements StepContext {
   private final StepSignals signals;
   private final boolean cancellable;
   private final Map<String, String> headers;
+  private final BooleanSupplier isPermitExpired;
   private volatile boolean timedOut;
   private volatile boolean interrupted;
   private volatile OptionalLong startNanos = OptionalLong.empty();
 
   StepAttempt(
-      StepBranch branch, StepSignals signals, boolean cancellable, Map<String, String> headers) {
+      StepBranch branch, StepSignals signals, boolean cancellable, Map<String, String> headers, BooleanSupplier isPermitExpired) {
     this.headers = headers;
+    this.isPermitExpired = isPermitExpired;
     this.branch = branch;
     this.signals = signals;
     this.cancellable = cancellable;
@@ -78,6 +81,9 @@ final class StepAttempt implements StepContext {
     }
     Object result;
     try (var unused = MdcScope.open(runId(), workflow(), stepName())) {
+      if (branch.step().options().rateLimit() != null && isPermitExpired.getAsBoolean()) {
+        return branch.createPermitExpiry();
+      }
       result = callFunction(interceptors, 0);
     } catch (TerminalException e) {
       return branch.createFailure(e, false);

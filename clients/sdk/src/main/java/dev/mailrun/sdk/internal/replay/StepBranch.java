@@ -8,9 +8,12 @@ import static dev.mailrun.protocol.StepFailures.countsAsAttempt;
 
 import dev.mailrun.protocol.KeyContext;
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.sdk.workflow.RetryAfterException;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.StepOptions;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +45,23 @@ record StepBranch(
     return new StepBranch(run, values, step, index, nextKeyIndex, keyContext, nextAttempt);
   }
 
-  /** Returns the backoff that follows a failure of this attempt. */
-  long computeBackoffMillis() {
+  boolean hasLimit() {
+    return step.options().rateLimit() != null || step.options().concurrencyLimit() != null;
+  }
+
+  /**
+   * Returns the backoff that follows {@code failure}, the outcome of this attempt. A replay does
+   * not compare it. The jitter derives from the attempt's identity, so that tests are repeatable.
+   */
+  long computeBackoffMillis(StepEntry failure) {
+    if (failure.hasRetryAfterMs()) {
+      return failure.getRetryAfterMs();
+    }
     StepOptions options = step.options();
     double backoff = Math.scalb((double) Millis.roundUp(options.initialBackoff()), attempt - 1);
-    return Math.min((long) backoff, Millis.roundUp(options.maxBackoff()));
+    long maxMillis = Math.min((long) backoff, Millis.roundUp(options.maxBackoff()));
+    long seed = run.instanceId() + Objects.hash(run.generation(), step.name(), keyIndex, attempt);
+    return maxMillis - new SplittableRandom(seed).nextLong(maxMillis / 2 + 1);
   }
 
   StepEntry createSuccess(@Nullable Object result) {
@@ -64,7 +79,11 @@ record StepBranch(
   /** Only the first and the last attempt record a stack trace, which keeps long outages small. */
   StepEntry createFailure(Exception cause, boolean retryable) {
     boolean willRetry = retryable && attempt < step.options().maxAttempts();
-    return (willRetry ? startRetriedEntry() : startEntry())
+    StepEntry.Builder entry = willRetry ? startRetriedEntry() : startEntry();
+    if (willRetry && cause instanceof RetryAfterException retry) {
+      entry.setRetryAfterMs(Millis.roundUp(retry.delay()));
+    }
+    return entry
         .setFailure(
             willRetry && attempt > 1
                 ? Failures.summarize(cause)
@@ -88,9 +107,18 @@ record StepBranch(
 
   /** Returns the outcome of an announced round that has not started. It counts as no attempt. */
   StepEntry createWithdrawal() {
-    return startRetriedEntry()
-        .setFailure(Failures.create(WITHDRAWAL_TYPE, "the worker had reached maxConcurrentTasks"))
-        .build();
+    return createUnstarted("the worker had reached maxConcurrentTasks");
+  }
+
+  /**
+   * Returns the outcome of an attempt that was too late for its permit. It counts as no attempt.
+   */
+  StepEntry createPermitExpiry() {
+    return createUnstarted("the permit of the rate limit had expired");
+  }
+
+  private StepEntry createUnstarted(String message) {
+    return startRetriedEntry().setFailure(Failures.create(WITHDRAWAL_TYPE, message)).build();
   }
 
   private StepEntry createUncounted(String type, String message) {

@@ -5,8 +5,10 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.StepFailures;
+import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -71,15 +73,26 @@ record StepRunner(
                   Failures.describeStep(branch.step().name(), branch.index()));
           throw gate.unwind(cursor.createFailure(cause, true));
         }
+        List<StepBranch> batch = selectBatch(remaining, announcedIndexes);
+        if (batch.isEmpty()) {
+          cursor.awaitPermit(
+              StepBatch.createRequest(remaining, isCancellable(remaining.getFirst())));
+          continue;
+        }
         if (announcedIndexes.isEmpty() && !gate.isStopping()) {
           if (gate.mustYieldHandler() && cursor.commitBeforeStep(remaining.size() > 1)) {
             continue;
           }
-          announceAtMostOnceSteps(remaining, announcedIndexes);
+          announceAtMostOnceSteps(batch, announcedIndexes);
         }
         // While this handler waits for a commit, another worker may record the steps.
         if (!cursor.commitBeforeStep(remaining.size() > 1)) {
-          return record(remaining, announcedIndexes, outcomes, undecodableSequences);
+          Throwable error = record(batch, announcedIndexes, outcomes, undecodableSequences);
+          if (error != null) {
+            return error;
+          }
+          announcedIndexes.clear(0, batch.getLast().index() + 1);
+          remaining = remaining.subList(batch.size(), remaining.size());
         }
       } else if (EventDecoder.precedesStep(recorded)) {
         undecodableSequences.add(recorded.getMarker().getValue());
@@ -88,10 +101,49 @@ record StepRunner(
         announcedIndexes.set(replayAnnouncement(remaining, recorded));
       } else {
         outcomes[remaining.getFirst().index()] = replay(remaining.getFirst(), recorded);
+        announcedIndexes.clear(remaining.getFirst().index());
         remaining = remaining.subList(1, remaining.size());
       }
     }
     return null;
+  }
+
+  /** Returns no steps if the first of {@code remaining} lacks a permit. */
+  private List<StepBranch> selectBatch(List<StepBranch> remaining, BitSet announcedIndexes) {
+    boolean isAnnounced = !announcedIndexes.isEmpty();
+    boolean wasAnnouncedEarlier = wasAnnouncedEarlier(announcedIndexes);
+    Permit permit = cursor.findPermit();
+    // An announced step needs an outcome from this task, even if that is the permit's expiry.
+    if (permit != null && !isAnnounced && gate.getPermitExpiry().getAsBoolean()) {
+      permit = null;
+    }
+    List<StepBranch> candidates =
+        isAnnounced ? excludeUnannouncedBatches(remaining, announcedIndexes) : remaining;
+    return StepBatch.selectPrefix(
+        candidates,
+        permit,
+        branch ->
+            branch.hasLimit()
+                && !(wasAnnouncedEarlier && isInDoubt(branch, announcedIndexes))
+                && !(isCancellable(branch) && signals.isCancellationRequested()));
+  }
+
+  /** This task's own announcements are the last entries, and it has just committed them. */
+  private boolean wasAnnouncedEarlier(BitSet announcedIndexes) {
+    return !announcedIndexes.isEmpty()
+        && !(cursor.hasReachedStep() && cursor.hasOnlyMarkersFrom(cursor.getPosition() - 1));
+  }
+
+  /** A limited step after all announcements may belong to a later batch, which has none yet. */
+  private static List<StepBranch> excludeUnannouncedBatches(
+      List<StepBranch> remaining, BitSet announcedIndexes) {
+    return remaining.stream()
+        .takeWhile(branch -> branch.index() < announcedIndexes.length() || !branch.hasLimit())
+        .toList();
+  }
+
+  private static boolean isInDoubt(StepBranch branch, BitSet announcedIndexes) {
+    return announcedIndexes.get(branch.index()) || branch.step().options().isAtMostOnce();
   }
 
   /** Sleeps for the longest backoff of the branches that retry, and returns their next attempts. */
@@ -103,7 +155,10 @@ record StepRunner(
       if (outcomes[branch.index()].getWillRetry()) {
         boolean hasFailed = StepFailures.countsAsAttempt(outcomes[branch.index()]);
         retries.add(branch.toNextAttempt(outcomes[branch.index()]));
-        backoffMillis = Math.max(backoffMillis, hasFailed ? branch.computeBackoffMillis() : 0);
+        backoffMillis =
+            Math.max(
+                backoffMillis,
+                hasFailed ? branch.computeBackoffMillis(outcomes[branch.index()]) : 0);
         reported = reported == null || isCancellable(reported) ? branch : reported;
       }
     }
@@ -167,16 +222,15 @@ record StepRunner(
       BitSet announcedIndexes,
       StepEntry[] outcomes,
       Set<Long> undecodableSequences) {
-    boolean wasAnnouncedEarlier = !announcedIndexes.isEmpty() && !cursor.hasReachedStep();
+    boolean wasAnnouncedEarlier = wasAnnouncedEarlier(announcedIndexes);
     List<StepAttempt> attempts = new ArrayList<>(branches.size());
     for (StepBranch branch : branches) {
-      if (wasAnnouncedEarlier
-          && (announcedIndexes.get(branch.index()) || branch.step().options().isAtMostOnce())) {
+      if (wasAnnouncedEarlier && isInDoubt(branch, announcedIndexes)) {
         outcomes[branch.index()] = branch.createUnknownOutcome();
       } else {
         attempts.add(
             new StepAttempt(
-                branch, signals, isCancellable(branch), cursor.getHeaders().getCurrentHeaders()));
+                branch, signals, isCancellable(branch), cursor.getHeaders().getCurrentHeaders(), gate.getPermitExpiry()));
       }
     }
     AttemptExecutor.Round round = execute(branches.getFirst().step(), attempts);
@@ -188,7 +242,13 @@ record StepRunner(
     }
     decoder.recordErrorsBeforeSteps(undecodableSequences);
     for (StepBranch branch : branches) {
-      cursor.append(HistoryEntry.newBuilder().setStep(outcomes[branch.index()]).build());
+      StepEntry outcome = outcomes[branch.index()];
+      if (outcome.hasRetryAfterMs()
+          && gate.getTask().getStateMachineVersion() < StepLimits.FIRST_VERSION) {
+        // The backoff that follows in the same commit still has the value.
+        outcome = outcome.toBuilder().clearRetryAfterMs().build();
+      }
+      cursor.append(HistoryEntry.newBuilder().setStep(outcome).build());
     }
     return round.error();
   }

@@ -15,6 +15,14 @@ public interface TaskOwner {
     return 0;
   }
 
+  /**
+   * Returns whether it is too late to start a step with {@code Task.permit}. Any thread may call
+   * it.
+   */
+  default boolean isPermitExpired() {
+    return false;
+  }
+
   /** Returns false once the worker is known to have lost the task. No step starts after that. */
   boolean isOwned();
 

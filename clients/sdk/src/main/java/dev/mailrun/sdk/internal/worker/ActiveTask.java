@@ -65,6 +65,9 @@ final class ActiveTask implements TaskOwner {
 
     long getMaxResultBytes();
 
+    /** Returns the clock of the frames that the worker sends. */
+    long getNanoTime();
+
     void postDecision(ActiveTask task, Decision decision);
   }
 
@@ -314,6 +317,12 @@ final class ActiveTask implements TaskOwner {
   @Override
   public long getTaskAgeMillis() {
     return transitMillis + (nanoClock.getAsLong() - deliveryNanos) / 1_000_000;
+  }
+
+  @Override
+  public boolean isPermitExpired() {
+    return task.getPermit().hasExpiresAtNanos()
+        && host.getNanoTime() - task.getPermit().getExpiresAtNanos() > 0;
   }
 
   /** A stopping worker still starts an announced step, since no other worker may. */

@@ -59,6 +59,7 @@ final class TaskHandler {
     this.cache = cache;
     this.skippedRanges = SkippedRanges.of(task);
     this.historyLength = task.getHistoryLength();
+    this.reachedStep = task.hasPermit();
     List<HistoryEntry> entries = HistoryBlocks.expand(task.getHistoryList());
     this.historyPrefix = task.getFirstPosition() == 0 ? entries : List.of();
     this.seenBytes = HistoryBlocks.computeExpandedSize(task);
@@ -166,14 +167,15 @@ final class TaskHandler {
 
   /**
    * Returns whether the handler stays in memory if the pending command suspends the run. One that
-   * is blocked before a step never does, since another worker may record that step.
+   * is blocked before a step does so only if it waits for a permit.
    */
   private boolean isCacheable() {
     if (!isBlocked || !cache.isEnabled() || pendingCommands.size() != 1) {
       return false;
     }
     List<HistoryEntry> entries = pendingCommands.getFirst().getCommit().getEntriesList();
-    return !entries.isEmpty() && !entries.getLast().hasStep() && !entries.getLast().hasMarker();
+    return pendingCommands.getFirst().getCommit().hasPermitRequest()
+        || (!entries.isEmpty() && !entries.getLast().hasStep() && !entries.getLast().hasMarker());
   }
 
   /** Tells the node, in the request of the pending command, whether the handler will be cached. */

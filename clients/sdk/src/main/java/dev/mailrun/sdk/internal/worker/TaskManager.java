@@ -123,6 +123,11 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     return scheduler.getMaxBytes();
   }
 
+  @Override
+  public long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
   /** Starts no further step. Each task is released as soon as it has nothing left to record. */
   void beginStop() {
     stopping = true;

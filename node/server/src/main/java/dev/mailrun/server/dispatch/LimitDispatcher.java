@@ -1,0 +1,303 @@
+package dev.mailrun.server.dispatch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.limit.LimitIndex;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.LimitStatus;
+import dev.mailrun.protocol.Permit;
+import dev.mailrun.protocol.PermitRequest;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.StepLimit;
+import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.server.limit.LimitScans;
+import dev.mailrun.server.limit.PermitClient;
+import dev.mailrun.server.limit.QueuedRun;
+import dev.mailrun.server.partition.CommandRouter;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.PartitionContext;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the runs of one leadership that have requested a permit their tasks.
+ *
+ * <p>A run with two limits first takes the permits of its concurrency limit, and keeps them while
+ * it waits for its rate limit. Those of a rate limit cannot be kept, so no two runs deadlock.
+ */
+final class LimitDispatcher {
+  /** Further queues stay in the store until others are empty. */
+  private static final int MAX_QUEUES = 4_096;
+
+  /** The entries that all queues together keep in memory, unless each has only the minimum. */
+  private static final int MAX_BUFFERED_ENTRIES = 65_536;
+
+  private static final int MIN_HEAD_CAPACITY = 16;
+  private static final long DISCOVERY_PERIOD_NANOS = SECONDS.toNanos(1);
+
+  private final Leadership leadership;
+  private final TaskRouter router;
+  private final AssignmentTable assignments;
+  private final Function<String, @Nullable WorkerPool> poolsByWorkflow;
+  private final Supplier<CommandRouter> commandRouter;
+  private final int queueCapacity;
+  private final Map<String, LimitQueue> queuesByName = new LinkedHashMap<>();
+  private final Set<LimitQueue> queuesToPoll = new LinkedHashSet<>();
+
+  /** Whether the index may have a queue that is not in {@link #queuesByName}. */
+  private boolean hasUnknownQueues = true;
+
+  private boolean awaitsReclaims;
+  private boolean isDiscovering;
+  private boolean hasSkippedQueue;
+  private long nextDiscoveryNanos;
+
+  LimitDispatcher(
+      TaskRouter router,
+      AssignmentTable assignments,
+      Function<String, @Nullable WorkerPool> poolsByWorkflow,
+      Supplier<CommandRouter> commandRouter) {
+    this.leadership = router.leadership();
+    this.router = router;
+    this.assignments = assignments;
+    this.poolsByWorkflow = poolsByWorkflow;
+    this.commandRouter = commandRouter;
+    queueCapacity = leadership.getContext().limits().queueCapacity();
+    nextDiscoveryNanos = getNanoTime();
+  }
+
+  /** Adds an unassigned run that has an entry in LIMITED. */
+  void addRun(RunHandle run) {
+    String name = run.getIndexEntries().getQueueName();
+    if (queuesByName.containsKey(name) || (countFreeQueues() > 0 && !hasSkippedQueue)) {
+      LimitQueue queue = openQueue(name);
+      queue.head.addRun(QueuedRun.of(run));
+      queue.recordValue(run, getRequest(run), 0);
+    } else {
+      hasUnknownQueues = true;
+      hasSkippedQueue = true;
+    }
+  }
+
+  private int countFreeQueues() {
+    return Math.min(MAX_QUEUES, queueCapacity) - queuesByName.size();
+  }
+
+  private LimitQueue openQueue(String name) {
+    return queuesByName.computeIfAbsent(
+        name, _ -> new LimitQueue(this, leadership, name, hasUnknownQueues || isDiscovering));
+  }
+
+  private static PermitRequest getRequest(RunHandle run) {
+    return requireNonNull(run.getRun()).record.getPermitRequest();
+  }
+
+  /** Counts the step that the worker of a reclaimed task may be executing. */
+  void onTaskReclaimed(Assignment assignment) {
+    RunHandle run = assignment.run;
+    if (run.getDueTime(Table.LIMITED) != Long.MAX_VALUE
+        && getRequest(run).getLimits(0).hasCount()) {
+      assignment.heldPermits =
+          openQueue(run.getIndexEntries().getQueueName()).adoptPermits(run, getRequest(run));
+    }
+  }
+
+  void requestPoll(LimitQueue queue) {
+    if (leadership.isActive()) {
+      queuesToPoll.add(queue);
+      leadership.getContext().turns().requestTurn();
+    }
+  }
+
+  /**
+   * While {@code awaitsReclaims}, any run may be in its step, and the queues only report permits.
+   */
+  void poll(boolean awaitsReclaims) {
+    this.awaitsReclaims = awaitsReclaims;
+    if (hasUnknownQueues && !isDiscovering && countFreeQueues() > 0) {
+      discoverQueues();
+    }
+    if (queuesToPoll.isEmpty()) {
+      return;
+    }
+    int headCapacity =
+        Math.min(
+            queueCapacity,
+            Math.max(MIN_HEAD_CAPACITY, MAX_BUFFERED_ENTRIES / Math.max(32, queuesByName.size())));
+    for (LimitQueue queue : List.copyOf(queuesToPoll)) {
+      queuesToPoll.remove(queue);
+      if (queue.poll(headCapacity)) {
+        queuesToPoll.add(queue);
+      } else if (queue.isIdle()) {
+        queue.close();
+        queuesByName.remove(queue.name, queue);
+        queuesToPoll.remove(queue);
+      }
+    }
+  }
+
+  private void discoverQueues() {
+    if (getNanoTime() - nextDiscoveryNanos < 0) {
+      return;
+    }
+    isDiscovering = true;
+    hasUnknownQueues = false;
+    Set<String> names = new LinkedHashSet<>();
+    leadership
+        .getEngine()
+        .forEachUnstoredEntry(
+            (index, run) -> {
+              if (index == Table.LIMITED) {
+                names.add(run.getIndexEntries().getQueueName());
+              }
+            });
+    SlotRange slots = leadership.getReplica().getSlots();
+    Set<String> known = Set.copyOf(queuesByName.keySet());
+    int maxCount = countFreeQueues() + 1;
+    leadership
+        .getContext()
+        .scanStore(
+            store -> LimitScans.findQueueNames(store, slots, known, maxCount),
+            found -> {
+              names.addAll(found);
+              finishDiscovery(names, found.size() == maxCount);
+            });
+  }
+
+  private void finishDiscovery(Set<String> names, boolean isPartial) {
+    hasUnknownQueues |= isPartial;
+    for (String name : names) {
+      if (countFreeQueues() > 0 || queuesByName.containsKey(name)) {
+        requestPoll(openQueue(name));
+      } else {
+        hasUnknownQueues = true;
+      }
+    }
+    isDiscovering = false;
+    hasSkippedQueue = hasUnknownQueues;
+    if (hasUnknownQueues) {
+      nextDiscoveryNanos = getNanoTime() + DISCOVERY_PERIOD_NANOS;
+      PartitionContext context = leadership.getContext();
+      context.loop().schedule(DISCOVERY_PERIOD_NANOS, context.turns()::requestTurn);
+    }
+  }
+
+  PermitClient createClient(StepLimit limit, Runnable onChange) {
+    TaskToken token = assignments.createToken();
+    String requesterId = token.getPartitionId() + "/" + token.getTerm() + "/" + token.getCounter();
+    return new PermitClient(
+        leadership.getContext().loop(), commandRouter.get(), requesterId, limit, onChange);
+  }
+
+  /** Returns whether {@code run} still has {@code entry}, and no task. */
+  boolean isWaiting(RunHandle run, QueuedRun entry) {
+    return leadership.isActive()
+        && run.getDueTime(Table.LIMITED) == entry.queueTime()
+        && !assignments.isAssigned(run.getRunId());
+  }
+
+  /** Returns whether the request and the permits of {@code waiter} still hold. */
+  boolean isCurrent(LimitQueue.Waiter waiter) {
+    return isWaiting(waiter.run, waiter.entry)
+        && getRequest(waiter.run).equals(waiter.request)
+        && (waiter.heldPermits == null || waiter.heldPermits.isValid());
+  }
+
+  boolean hasWorker(String workflow) {
+    WorkerPool pool = poolsByWorkflow.apply(workflow);
+    return pool != null && !pool.getSessions().isEmpty();
+  }
+
+  boolean hasCredit(String workflow) {
+    WorkerPool pool = poolsByWorkflow.apply(workflow);
+    return !awaitsReclaims && pool != null && pool.findWorker(_ -> true) != null;
+  }
+
+  void markStarved(String workflow) {
+    WorkerPool pool = poolsByWorkflow.apply(workflow);
+    if (pool != null) {
+      pool.markStarved();
+    }
+  }
+
+  @Nullable WorkerSession findWorker(RunHandle run) {
+    WorkerPool pool = poolsByWorkflow.apply(run.getWorkflow());
+    if (pool == null) {
+      return null;
+    }
+    Predicate<WorkerSession> untried = router.createUntriedFilter(run, pool);
+    return router.findWorker(
+        run, pool, untried == null ? router.createCompatibilityFilter(run) : untried);
+  }
+
+  /** Passes on a run that has taken the permits of its concurrency limit. */
+  void continueWithPermits(LimitQueue.Waiter waiter) {
+    if (waiter.request.getLimitsCount() == 1) {
+      startTask(waiter, requireNonNull(waiter.heldPermits).permit);
+    } else {
+      openQueue(LimitIndex.formatQueueName(waiter.request.getLimits(1), waiter.run.getWorkflow()))
+          .addWaiter(waiter);
+    }
+  }
+
+  /** Starts the task of a run that has the permit of its last limit. */
+  void startTask(LimitQueue.Waiter waiter, Permit lastPermit) {
+    Permit permit =
+        waiter.request.getLimitsCount() == 1
+            ? lastPermit
+            : lastPermit.toBuilder()
+                .addLimits(0, requireNonNull(waiter.heldPermits).permit.getLimits(0))
+                .build();
+    leadership.loadItems(
+        router.createTaskPrefetch(waiter.run, requireNonNull(findWorker(waiter.run))),
+        () -> {
+          WorkerSession worker = isCurrent(waiter) ? findWorker(waiter.run) : null;
+          if (worker == null) {
+            returnWaiter(waiter);
+          } else {
+            assignments.assign(waiter.run, worker, permit).heldPermits = waiter.heldPermits;
+          }
+        });
+  }
+
+  /** Frees what {@code waiter} holds, and queues its run again if that still needs a permit. */
+  void returnWaiter(LimitQueue.Waiter waiter) {
+    RunHandle run = waiter.run;
+    if (run.getDueTime(Table.LIMITED) != Long.MAX_VALUE && isWaiting(run, QueuedRun.of(run))) {
+      addRun(run);
+    }
+    waiter.release();
+  }
+
+  int countWaitingRuns(String workflow) {
+    return queuesToPoll.stream().mapToInt(queue -> queue.countStarvedRuns(workflow)).sum();
+  }
+
+  /** Returns what the queues of this partition have last learned about the limits of a run. */
+  List<LimitStatus> listStatuses(RunDescription run) {
+    return run.getPermitRequest().getLimitsList().stream()
+        .map(limit -> queuesByName.get(LimitIndex.formatQueueName(limit, run.getWorkflow())))
+        .map(queue -> queue == null ? null : queue.findStatus())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  void close() {
+    queuesByName.values().forEach(LimitQueue::close);
+  }
+
+  private long getNanoTime() {
+    return leadership.getContext().loop().getNanoTime();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.mailrun.server.limit;
+
+import dev.mailrun.protocol.AcquirePermits;
+import dev.mailrun.protocol.PermitGrant;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.StepLimit;
+import dev.mailrun.protocol.StepLimits;
+import dev.mailrun.server.partition.Leadership;
+import dev.mailrun.server.partition.NodeResults;
+import dev.mailrun.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the requests for the limits whose names are in the slots of one leadership.
+ *
+ * <p>An answer leaves only after a majority has confirmed the leadership. So all permits were
+ * decided before any successor's term began.
+ */
+public final class PermitIssuer {
+  /** From this many limits, an idle one is dropped at once, and so loses its meters. */
+  private static final int MAX_RETAINED_LIMITS = 1_024;
+
+  private static final int MAX_LIMITS = 65_536;
+
+  private final class Entry {
+    final String id;
+    final LimitLedger ledger;
+    final Runnable removeMeters;
+    EventLoop.@Nullable ScheduledTask timer;
+
+    Entry(String id, StepLimit limit) {
+      this.id = id;
+      ledger = new LimitLedger(limit, startNanos);
+      removeMeters = leadership.getContext().metrics().addLimit(ledger::getStatus);
+    }
+
+    void issuePermits() {
+      long nowNanos = loop.getNanoTime();
+      long nextNanos = ledger.issuePermits(nowNanos);
+      cancelTimer();
+      if (entriesById.size() > MAX_RETAINED_LIMITS
+          ? ledger.isIdle(nowNanos)
+          : ledger.isExpired(nowNanos)) {
+        entriesById.remove(id);
+        removeMeters.run();
+      } else {
+        timer = loop.schedule(nextNanos - nowNanos, this::issuePermits);
+      }
+    }
+
+    void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+  }
+
+  private final Leadership leadership;
+  private final EventLoop loop;
+  private final long startNanos;
+  private final Map<String, Entry> entriesById = new LinkedHashMap<>();
+
+  public PermitIssuer(Leadership leadership) {
+    this.leadership = leadership;
+    loop = leadership.getContext().loop();
+    startNanos = loop.getNanoTime();
+  }
+
+  /** Answers a valid request. {@code callback} runs exactly once. */
+  public void acquirePermits(AcquirePermits request, Consumer<QueryResult> callback) {
+    String id = StepLimits.formatId(request.getLimit());
+    if (entriesById.size() >= MAX_LIMITS && !entriesById.containsKey(id)) {
+      callback.accept(Results.toQueryResult(NodeResults.OVERLOADED));
+      return;
+    }
+    Entry entry = entriesById.computeIfAbsent(id, _ -> new Entry(id, request.getLimit()));
+    long arrivalNanos = loop.getNanoTime();
+    entry.ledger.addRequest(
+        request,
+        arrivalNanos,
+        grant -> sendGrant(grant.setStatus(entry.ledger.getStatus()), arrivalNanos, callback));
+    entry.issuePermits();
+  }
+
+  private void sendGrant(
+      PermitGrant.Builder grant, long arrivalNanos, Consumer<QueryResult> callback) {
+    leadership.confirmLeadership(
+        confirmed ->
+            callback.accept(
+                confirmed
+                    ? QueryResult.newBuilder()
+                        .setCode(ResultCode.RESULT_CODE_OK)
+                        .setPermitGrant(grant.setElapsedNanos(loop.getNanoTime() - arrivalNanos))
+                        .build()
+                    : Results.toQueryResult(NodeResults.NOT_LEADER)));
+  }
+
+  /** Refuses the open requests, after the leadership has ended. */
+  public void close() {
+    for (Entry entry : entriesById.values()) {
+      entry.cancelTimer();
+      entry.removeMeters.run();
+      entry.ledger.answerAll();
+    }
+    entriesById.clear();
+  }
+}
