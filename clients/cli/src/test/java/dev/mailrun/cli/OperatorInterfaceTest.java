@@ -419,9 +419,40 @@ class OperatorInterfaceTest {
     contract.check(http.post(backup + "/ranges/99999", ""), 400);
   }
 
+  /** Starts a run whose second step waits for 1,000 s, and returns once its limit counts it. */
+  private static void startLimitedRun(String name) throws Exception {
+    String step =
+        "{'op':'step','name':'book','rateLimit':{'name':'%s','perSecond':0.001}}".formatted(name);
+    http.startRun(
+        "limited-" + name,
+        "script",
+        ("{'operations':[" + step + "," + step + "]}").replace('\'', '"'));
+    TestCluster.waitUntil(
+        "the limit counts the run",
+        () -> {
+          JsonNode run = http.describeRun("limited-" + name);
+          return run.get("historyLength").asInt() == 1
+              && run.at("/permitRequest/limits/0/waitingCount").asInt() == 1;
+        });
+  }
+
+  @Test
+  void waitingRunAndMetricsShowTheLimit() throws Exception {
+    startLimitedRun("carrier");
+
+    new OpenApiContract(http.get("/openapi.yaml").text())
+        .check(http.get("/v1/runs/limited-carrier"), 200);
+    assertThat(run("describe", "limited-carrier"))
+        .containsPattern("step book needs carrier \\(0.001 a second, \\d used, 1 waiting\\)");
+    assertThat(http.get("/metrics").text())
+        .contains("mailrun_limit_value{kind=\"rate\",limit=\"carrier\"} 0.001")
+        .contains("mailrun_limit_waiting_runs{kind=\"rate\",limit=\"carrier\"} 1");
+  }
+
   @Test
   void everyMetricInTheDocsAlertsAndDashboardExists() throws Exception {
     run("send", "metrics", "a", "--start-workflow=idle");
+    startLimitedRun("metrics");
     String metrics = http.get("/metrics").text();
     String documents =
         Files.readString(Path.of("../../docs/monitoring.md"))

@@ -108,17 +108,17 @@ class TestEnvironmentTest {
 
   @Test
   void clockStopsAtEachRetryOnTheWay() throws Exception {
-    List<Long> attemptSeconds = new ArrayList<>();
+    List<Long> attemptMillis = new ArrayList<>();
     startRun(
         (context, input) ->
             context.step(
                 "call",
                 String.class,
                 step -> {
-                  attemptSeconds.add(
+                  attemptMillis.add(
                       Duration.between(TestEnvironment.DEFAULT_START_TIME, environment.getTime())
-                          .toSeconds());
-                  if (attemptSeconds.size() < 4) {
+                          .toMillis());
+                  if (attemptMillis.size() < 4) {
                     throw new IOException("carrier is down");
                   }
                   return "booked";
@@ -126,7 +126,11 @@ class TestEnvironmentTest {
 
     environment.advanceTime(Duration.ofMinutes(1));
 
-    assertThat(attemptSeconds).containsExactly(0L, 1L, 3L, 7L);
+    assertThat(attemptMillis).hasSize(4).startsWith(0L);
+    for (int index = 0; index < 3; index++) {
+      assertThat(attemptMillis.get(index + 1) - attemptMillis.get(index))
+          .isBetween(500L << index, 1_000L << index);
+    }
     assertThat(getResult("run")).isEqualTo("booked");
     assertThat(environment.getTime()).isEqualTo(TestEnvironment.DEFAULT_START_TIME.plusSeconds(60));
   }

@@ -211,7 +211,11 @@ public final class Tasks {
     CommandResult.Builder result =
         RunResults.createBuilder(RESULT_CODE_OK, run)
             .setTaskContinues(
-                run.hasHandlerWork() && !endsGeneration && !parked && !needsOtherWorker && !commit.hasPermitRequest());
+                run.hasHandlerWork()
+                    && !endsGeneration
+                    && !parked
+                    && !needsOtherWorker
+                    && !commit.hasPermitRequest());
     RepeatedCommits.recordCommit(run, commit, result.getTaskContinues(), context);
     if (resolved != null && !needsOtherWorker) {
       result.setResolvedEntry(resolved);

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.protocol.LimitStatus;
 import dev.mailrun.protocol.ResultCode;
-import dev.mailrun.transport.EventLoop;
 import dev.mailrun.protocol.StepLimit;
 import dev.mailrun.protocol.StepLimits;
+import dev.mailrun.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;

@@ -308,7 +308,9 @@ public final class RequestHandler {
           } else if (result.hasReceiver() && partitions.getDeliveryGate().isBlocked()) {
             responder.accept(NodeResults.DELIVERIES_BLOCKED);
           } else {
-            QueryResult marked = UnhostedWorkflows.markResult(dispatcher.addLimitStatuses(leadership, result), dispatcher::hasNoWorker);
+            QueryResult marked =
+                UnhostedWorkflows.markResult(
+                    dispatcher.addLimitStatuses(leadership, result), dispatcher::hasNoWorker);
             QueryResult answer =
                 session.hasEarlierCodec() ? EarlierClients.checkResult(marked) : marked;
             session.respond(Response.newBuilder().setId(requestId).setQueryResult(answer).build());

@@ -1636,6 +1636,24 @@ components:
               stateContentType: {type: string}
         failure: {$ref: "#/components/schemas/Failure"}
         openWait: {oneOf: [{$ref: "#/components/schemas/OpenWait"}, {type: "null"}]}
+        permitRequest:
+          description: Present while the next step waits for a permit of its limits, or uses one.
+          type: object
+          required: [step, requestedAt, limits]
+          properties:
+            step: {type: string}
+            requestedAt: {type: integer}
+            limits:
+              type: array
+              items:
+                type: object
+                required: [name]
+                properties:
+                  name: {type: string}
+                  perSecond: {type: number, description: Of a rate limit.}
+                  count: {type: integer, description: Of a concurrency limit.}
+                  usedCount: {type: integer, description: "Permits that are held, or were issued in the last second. Not in listings."}
+                  waitingCount: {type: integer, description: About how many runs wait. Not in listings.}
         cancelRequested: {type: boolean}
         timeoutsHeld: {type: boolean}
         clusterTimeoutsHeld: {type: boolean}

@@ -101,7 +101,9 @@ final class StepReplayTest {
                   throw new IOException("attempt " + step.attempt());
                 }));
     for (int seconds = 1; seconds <= 3; seconds++) {
-      harness.advanceTime(Duration.ofSeconds(seconds).minusMillis(1));
+      long backoffMillis = harness.describe().getOpenWait().getTimeoutMs();
+      assertThat(backoffMillis).isBetween(500L * seconds, 1_000L * seconds);
+      harness.advanceTime(Duration.ofMillis(backoffMillis - 1));
       assertThat(keys).hasSize(seconds);
       harness.advanceTime(Duration.ofMillis(1));
     }

@@ -1,0 +1,124 @@
+package dev.mailrun.server.limit;
+
+import static dev.mailrun.server.limit.LimitLedger.HORIZON_NANOS;
+import static dev.mailrun.server.limit.LimitLedger.REQUESTER_LEASE_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.AcquirePermits;
+import dev.mailrun.protocol.PermitGrant;
+import dev.mailrun.protocol.StepLimit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LimitLedgerTest {
+  private static final StepLimit RATE =
+      StepLimit.newBuilder().setName("a").setPerSecond(10).build();
+  private static final StepLimit COUNT = StepLimit.newBuilder().setName("a").setCount(2).build();
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Map<String, PermitGrant> grantsByRequester = new HashMap<>();
+  private LimitLedger ledger = new LimitLedger(COUNT, 0);
+  private long nowNanos;
+
+  private static AcquirePermits.Builder createRequest(
+      StepLimit limit, String requesterId, long sequence, Long... queueTimes) {
+    return AcquirePermits.newBuilder()
+        .setLimit(limit)
+        .setRequesterId(requesterId)
+        .setSequence(sequence)
+        .addAllQueueTimes(List.of(queueTimes));
+  }
+
+  private void submitRequest(AcquirePermits.Builder request) {
+    ledger.addRequest(
+        request.build(),
+        nowNanos,
+        grant -> grantsByRequester.put(request.getRequesterId(), grant.build()));
+    ledger.issuePermits(nowNanos);
+  }
+
+  private void advanceTo(long timeNanos) {
+    nowNanos = timeNanos;
+    ledger.issuePermits(nowNanos);
+  }
+
+  private int takePermitCount(String requesterId) {
+    PermitGrant grant = grantsByRequester.remove(requesterId);
+    return grant == null ? 0 : grant.getPermitCount();
+  }
+
+  @Test
+  void newLeaderStartsAfterItsPredecessorsHorizonAndServesTheOldestRunsFirst() {
+    ledger = new LimitLedger(RATE, 0);
+    submitRequest(createRequest(RATE, "new", 1, 20L, 40L));
+    submitRequest(createRequest(RATE, "old", 1, 10L, 30L));
+    advanceTo(HORIZON_NANOS);
+
+    long firstNanos = HORIZON_NANOS + INTERVAL_NANOS;
+    assertThat(grantsByRequester.get("old").getStartOffsetsNanosList()).containsExactly(firstNanos);
+    assertThat(grantsByRequester.get("new").getStartOffsetsNanosList())
+        .containsExactly(firstNanos + INTERVAL_NANOS);
+  }
+
+  @Test
+  void idleTimeAccumulatesNoPermits() {
+    ledger = new LimitLedger(RATE, 0);
+    advanceTo(SECONDS.toNanos(100));
+    submitRequest(createRequest(RATE, "a", 1, 1L, 2L, 3L, 4L, 5L));
+
+    assertThat(grantsByRequester.get("a").getStartOffsetsNanosList())
+        .containsExactly(0L, INTERVAL_NANOS, 2 * INTERVAL_NANOS);
+  }
+
+  @Test
+  void newLeaderCountsThePermitsThatAreRenewedWithinOneLease() {
+    submitRequest(createRequest(COUNT, "waiter", 1, 1L, 2L));
+    advanceTo(REQUESTER_LEASE_NANOS - 1);
+    assertThat(takePermitCount("waiter")).isZero();
+
+    submitRequest(createRequest(COUNT, "holder", 7).setHeldCount(1));
+    advanceTo(REQUESTER_LEASE_NANOS);
+    submitRequest(createRequest(COUNT, "waiter", 2, 1L, 2L));
+    assertThat(takePermitCount("waiter")).isEqualTo(1);
+  }
+
+  @Test
+  void permitsInTransitCountUntilTheRequesterHasTheirAnswer() {
+    advanceTo(REQUESTER_LEASE_NANOS);
+    submitRequest(createRequest(COUNT, "a", 1, 1L, 2L));
+    submitRequest(createRequest(COUNT, "a", 2).setUnansweredSequence(1));
+    submitRequest(createRequest(COUNT, "b", 1, 3L, 4L));
+    assertThat(takePermitCount("b")).isZero();
+
+    submitRequest(createRequest(COUNT, "a", 3).setHeldCount(1));
+    assertThat(takePermitCount("b")).isEqualTo(1);
+
+    submitRequest(createRequest(COUNT, "a", 2));
+    assertThat(ledger.getStatus().getUsedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void silentRequesterLosesItsPermitsWithItsLease() {
+    advanceTo(REQUESTER_LEASE_NANOS);
+    submitRequest(createRequest(COUNT, "lost", 1, 1L, 2L));
+    advanceTo(2 * REQUESTER_LEASE_NANOS - 1);
+    submitRequest(createRequest(COUNT, "b", 1, 3L, 4L));
+    assertThat(takePermitCount("b")).isZero();
+
+    advanceTo(2 * REQUESTER_LEASE_NANOS);
+    assertThat(takePermitCount("b")).isEqualTo(2);
+  }
+
+  @Test
+  void latestStatedValueApplies() {
+    StepLimit raised = COUNT.toBuilder().setCount(5).build();
+    submitRequest(createRequest(raised, "a", 1).setStatedAt(20));
+    submitRequest(createRequest(COUNT, "b", 1).setStatedAt(10));
+
+    assertThat(ledger.getStatus().getLimit()).isEqualTo(raised);
+  }
+}
