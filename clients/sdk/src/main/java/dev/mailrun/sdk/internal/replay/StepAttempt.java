@@ -7,8 +7,8 @@ import dev.mailrun.sdk.workflow.TerminalException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a step's function, on any thread. */
 final class StepAttempt implements StepContext {
@@ -22,7 +22,11 @@ final class StepAttempt implements StepContext {
   private volatile OptionalLong startNanos = OptionalLong.empty();
 
   StepAttempt(
-      StepBranch branch, StepSignals signals, boolean cancellable, Map<String, String> headers, BooleanSupplier isPermitExpired) {
+      StepBranch branch,
+      StepSignals signals,
+      boolean cancellable,
+      Map<String, String> headers,
+      BooleanSupplier isPermitExpired) {
     this.headers = headers;
     this.isPermitExpired = isPermitExpired;
     this.branch = branch;

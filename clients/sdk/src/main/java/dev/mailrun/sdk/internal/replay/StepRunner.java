@@ -230,7 +230,11 @@ record StepRunner(
       } else {
         attempts.add(
             new StepAttempt(
-                branch, signals, isCancellable(branch), cursor.getHeaders().getCurrentHeaders(), gate.getPermitExpiry()));
+                branch,
+                signals,
+                isCancellable(branch),
+                cursor.getHeaders().getCurrentHeaders(),
+                gate.getPermitExpiry()));
       }
     }
     AttemptExecutor.Round round = execute(branches.getFirst().step(), attempts);
