@@ -130,6 +130,7 @@ public final class Resets {
         .clearClosedAt()
         .clearArchive()
         .clearPurgeAt()
+        .clearPermitRequest()
         .setDispatchAt(context.now())
         .setTimeoutsHeld(record.getTimeoutsHeld() || request.getHoldTimeouts())
         // The sender of a delivery has recorded RUN_CLOSED, so no delayed attempt may be accepted.

@@ -60,7 +60,7 @@ record StepBranch(
     StepOptions options = step.options();
     double backoff = Math.scalb((double) Millis.roundUp(options.initialBackoff()), attempt - 1);
     long maxMillis = Math.min((long) backoff, Millis.roundUp(options.maxBackoff()));
-    long seed = run.instanceId() + Objects.hash(run.generation(), step.name(), keyIndex, attempt);
+    long seed = run.instanceId() + Objects.hash(step.name(), keyIndex, attempt);
     return maxMillis - new SplittableRandom(seed).nextLong(maxMillis / 2 + 1);
   }
 
