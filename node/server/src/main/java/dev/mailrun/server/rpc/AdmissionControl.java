@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Commands are admitted in the order of arrival up to a limit, which one connection can fill.
  * Beyond it there is a reserve, of which each connection that has lately sent a command gets an
- * equal share. So no connection starves, whatever the order in which their frames are read. See
- * journal/zone-return.md.
+ * equal share. So no connection starves, whatever the order in which their frames are read. A
+ * command that is in doubt may use all of the reserve, because its sender cannot take a refusal as
+ * the answer. See journal/zone-return.md.
  */
 public final class AdmissionControl {
   private static final long SHARED_BYTES = 24 << 20;
@@ -78,15 +79,17 @@ public final class AdmissionControl {
   }
 
   /** Returns the refusal, or null if the caller must later call {@link #releaseCommand}. */
-  @Nullable CommandResult admitCommand(AdmissionAccount account, Command command) {
+  @Nullable CommandResult admitCommand(
+      AdmissionAccount account, Command command, boolean isInDoubt) {
     if (account.lastActivePeriod != period) {
       account.lastActivePeriod = period;
       activeCount++;
     }
     commandLimit.recordArrival(commandCount);
     int limit = commandLimit.getLimit();
-    if (!hasRoom(account.commandCount, commandCount, limit, limit)
-        || !hasRoom(account.commandBytes, commandBytes, SHARED_BYTES, RESERVED_BYTES)) {
+    if (!hasRoom(isInDoubt ? 0 : account.commandCount, commandCount, limit, limit)
+        || !hasRoom(
+            isInDoubt ? 0 : account.commandBytes, commandBytes, SHARED_BYTES, RESERVED_BYTES)) {
       return NodeResults.OVERLOADED;
     }
     countCommand(account, 1, command.getSerializedSize());

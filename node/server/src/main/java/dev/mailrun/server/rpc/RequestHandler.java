@@ -135,7 +135,8 @@ public final class RequestHandler {
       return EXPIRED;
     }
     if (request.getFollowingSendsCount() == 0) {
-      return submitCommand(session, request.getCommand(), new Responder(session, request));
+      return submitCommand(
+          session, request.getCommand(), request.getInDoubt(), new Responder(session, request));
     }
     if (SendGroup.isFullBatch(request)) {
       context.turns().recordAwaitedTurn();
@@ -145,7 +146,7 @@ public final class RequestHandler {
     SendGroup.submitSends(
         request,
         (command, callback) -> {
-          CommandResult refusal = submitCommand(session, command, callback);
+          CommandResult refusal = submitCommand(session, command, request.getInDoubt(), callback);
           if (refusal != null) {
             callback.accept(refusal);
           }
@@ -160,7 +161,7 @@ public final class RequestHandler {
   }
 
   private @Nullable CommandResult submitCommand(
-      ClientSession session, Command command, Consumer<CommandResult> callback) {
+      ClientSession session, Command command, boolean isInDoubt, Consumer<CommandResult> callback) {
     CommandResult refusal = checkCommand(session, command);
     if (refusal != null) {
       return refusal;
@@ -172,13 +173,14 @@ public final class RequestHandler {
     }
 
     Command marked = session.hasEarlierCodec() ? CodecMarks.markCommand(command) : command;
-    return submitToLeader(session, leadership, marked, callback);
+    return submitToLeader(session, leadership, marked, isInDoubt, callback);
   }
 
   private @Nullable CommandResult submitToLeader(
       ClientSession session,
       Leadership leadership,
       Command command,
+      boolean isInDoubt,
       Consumer<CommandResult> callback) {
     Command.KindCase kind = command.getKindCase();
     int sizeBytes = command.getSerializedSize();
@@ -189,7 +191,7 @@ public final class RequestHandler {
     CommandResult refusal =
         handler.addsData(command) && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
-            : admission.admitCommand(account, command);
+            : admission.admitCommand(account, command, isInDoubt);
     if (refusal != null) {
       recordSend(kind, refusal, 0);
       return refusal;

@@ -23,20 +23,20 @@ class AdmissionControlTest {
   @Test
   void commandBeyondTheLimitIsRefusedUntilAnotherIsReleased() {
     for (int count = 0; count < LIMIT; count++) {
-      assertThat(admission.admitCommand(account, send)).isNull();
+      assertThat(admission.admitCommand(account, send, false)).isNull();
     }
-    assertThat(admission.admitCommand(account, send))
+    assertThat(admission.admitCommand(account, send, false))
         .extracting(CommandResult::getCode)
         .isEqualTo(RESULT_CODE_OVERLOADED);
 
     admission.releaseCommand(account, send.getSerializedSize());
-    assertThat(admission.admitCommand(account, send)).isNull();
+    assertThat(admission.admitCommand(account, send, false)).isNull();
   }
 
   /** Submits {@code command} until it is refused, and returns how often it was admitted. */
   private int fillAccount(AdmissionAccount filled, Command command) {
     int count = 0;
-    while (admission.admitCommand(filled, command) == null) {
+    while (admission.admitCommand(filled, command, false) == null) {
       count++;
     }
     return count;
@@ -46,7 +46,7 @@ class AdmissionControlTest {
   void connectionThatIsReadLastGetsItsShareOfTheReserve() {
     List<AdmissionAccount> accounts = Stream.generate(AdmissionAccount::new).limit(8).toList();
     for (AdmissionAccount active : accounts) {
-      assertThat(admission.admitCommand(active, send)).isNull();
+      assertThat(admission.admitCommand(active, send, false)).isNull();
       admission.releaseCommand(active, send.getSerializedSize());
     }
 
@@ -54,6 +54,16 @@ class AdmissionControlTest {
 
     assertThat(counts.getFirst()).isEqualTo(LIMIT);
     assertThat(counts.subList(1, counts.size())).containsOnly(LIMIT / 8);
+  }
+
+  @Test
+  void commandsInDoubtAreAdmittedBeyondTheShareUntilTheReserveIsFull() {
+    fillAccount(account, send);
+
+    for (int count = 0; count < LIMIT; count++) {
+      assertThat(admission.admitCommand(account, send, /* isInDoubt= */ true)).isNull();
+    }
+    assertThat(admission.admitCommand(account, send, /* isInDoubt= */ true)).isNotNull();
   }
 
   @Test

@@ -111,6 +111,7 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
         target.send(
             call.createRequest(nowNanos, route.suspended)
                 .setRequiredRunRetentionMs(getRequiredRunRetentionMillis())
+                .setInDoubt(inDoubt)
                 .setUnreachableNodeId(route.unreachableNodeId),
             this);
   }

@@ -428,6 +428,15 @@ class ClusterClientTest {
   }
 
   @Test
+  void onlyAnAttemptAfterALostReplyIsMarkedAsInDoubt() {
+    submitWithLostReply(SEND);
+    cluster.advanceMillis(500);
+
+    assertThat(first.requests).singleElement().returns(false, Request::getInDoubt);
+    assertThat(second.requests).singleElement().returns(true, Request::getInDoubt);
+  }
+
+  @Test
   void sendsDoNotWaitForALeaderThatAnswersOverloaded() {
     connect();
     first.kill();
