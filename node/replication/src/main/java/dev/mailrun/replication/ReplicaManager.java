@@ -100,6 +100,9 @@ public interface ReplicaManager {
    */
   void executeLog(int groupId, Duration duration);
 
+  /** Returns {@link StateMachine#prepareLeadership} of the local replica, or false without one. */
+  boolean prepareLeadership(int groupId);
+
   /** Moves the slots from {@code splitSlot} on to a new group with the same members. */
   boolean splitGroup(int groupId, int splitSlot, int newGroupId);
 

@@ -41,6 +41,14 @@ public interface StateMachine {
   boolean apply(long index, long term, ByteString data);
 
   /**
+   * Starts to acquire whatever else than the state a leader needs, and returns whether this
+   * follower has it. Only a planned transfer waits for that; an election does not.
+   */
+  default boolean prepareLeadership() {
+    return true;
+  }
+
+  /**
    * The replica leads in {@code term}, and has applied every entry of earlier terms. After a split,
    * the new instance of the parent starts in the same term as its predecessor.
    */

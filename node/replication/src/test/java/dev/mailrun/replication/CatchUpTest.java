@@ -3,6 +3,10 @@ package dev.mailrun.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.replication.checkpoint.CheckpointFiles;
+import dev.mailrun.replication.log.Records;
+import dev.mailrun.replication.proto.GroupMessage;
+import dev.mailrun.replication.proto.PeerBatch;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +49,31 @@ class CatchUpTest {
     cluster.runFor(500);
 
     assertThat(restartAndCountExecutions(follower)).isLessThan(MAX_EXECUTED_COUNT);
+  }
+
+  @Test
+  void returningFollowerGetsCachedEntriesOnlyWithTheirCheckpoints() {
+    cluster.write(1);
+    cluster.runFor(1_000);
+    cluster.isolate(follower.id);
+    cluster.runFor(1_000);
+    for (int count = 0; count < 5; count++) {
+      cluster.write(2);
+      cluster.runFor(500);
+    }
+    List<GroupMessage> messages = new ArrayList<>();
+    cluster.messageFilter =
+        batch -> {
+          messages.addAll(Records.parse(PeerBatch.parser(), batch).getMessagesList());
+          return batch;
+        };
+    cluster.heal();
+    cluster.waitForConvergence();
+
+    assertThat(messages)
+        .filteredOn(message -> message.hasCheckpoint() || message.getAppend().getEntriesCount() > 0)
+        .first()
+        .matches(GroupMessage::hasCheckpoint);
   }
 
   @Test

@@ -52,6 +52,11 @@ public final class RetainedCheckpoints {
     return retainedByIndex.higherKey(index) != null;
   }
 
+  /** Returns the size of the first checkpoint that ends after {@code index}, which must exist. */
+  public int getSizeBytesAfter(long index) {
+    return Objects.requireNonNull(retainedByIndex.higherEntry(index)).getValue().file().sizeBytes();
+  }
+
   /** Reads the first checkpoint that ends after {@code index}, which must exist. */
   public void readCheckpointAfter(long index, Consumer<Checkpoint> onRead) {
     Retained next = Objects.requireNonNull(retainedByIndex.higherEntry(index)).getValue();

@@ -52,6 +52,11 @@ public final class Applier implements Replica {
 
   private long executeUntilNanos;
   private long leadingTerm;
+
+  /** One proposal in flight, whose latency stands for that of all, or 0. */
+  private long timedIndex;
+
+  private long timedStartNanos;
   private boolean waitingForData;
   private boolean proposalRefused;
   private boolean closed;
@@ -204,6 +209,7 @@ public final class Applier implements Replica {
 
   private void endLeadership() {
     leadingTerm = 0;
+    timedIndex = 0;
     machine.onLeadershipEnd();
     reads.failAll();
   }
@@ -322,6 +328,10 @@ public final class Applier implements Replica {
     executeUntilNanos = endNanos;
   }
 
+  public boolean prepareLeadership() {
+    return machine.prepareLeadership();
+  }
+
   private void adoptCheckpoints(List<Checkpoint> consecutive) {
     Checkpoint last = consecutive.getLast();
     if (log.getTerm(last.getIndex()) == last.getTerm()) {
@@ -393,7 +403,10 @@ public final class Applier implements Replica {
       checkpoints.requestCheckpoint();
       context.markStatusChanged();
     }
-    appliedIndex++;
+    if (++appliedIndex == timedIndex) {
+      timedIndex = 0;
+      context.catchUpPacer.recordProposal(context.getNanoTime() - timedStartNanos);
+    }
     return entry.getSizeBytes();
   }
 
@@ -512,7 +525,12 @@ public final class Applier implements Replica {
       return 0;
     }
     context.requestTurn();
-    return leader.propose(Entry.Type.COMMAND, data);
+    long index = leader.propose(Entry.Type.COMMAND, data);
+    if (timedIndex == 0) {
+      timedIndex = index;
+      timedStartNanos = context.getNanoTime();
+    }
+    return index;
   }
 
   private boolean acceptsProposal(RaftNode leader) {

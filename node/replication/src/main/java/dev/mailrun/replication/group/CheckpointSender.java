@@ -16,8 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /**
  * Sends a leader's checkpoints to each follower in order, from the index that the follower reports
  * and no further ahead than its {@link CheckpointInbox} holds. One that is behind gets the {@link
- * RetainedCheckpoints}, so its store paces the transfer. Nothing is retransmitted: a follower
- * executes what it misses.
+ * RetainedCheckpoints}, at the pace of its store and of the {@link CatchUpPacer}. Nothing is
+ * retransmitted: a follower executes what it misses.
  */
 public final class CheckpointSender {
   /** A follower that is silent for this long may be restarting, and thus fall back. */
@@ -38,6 +38,9 @@ public final class CheckpointSender {
     long appliedIndex;
     int silentTicks;
     boolean reading;
+
+    /** Whether it has been behind ever since its first reply. */
+    boolean isReturning = true;
 
     Follower(int nodeId) {
       this.nodeId = nodeId;
@@ -75,10 +78,23 @@ public final class CheckpointSender {
     return follower == null ? 0 : follower.appliedIndex;
   }
 
-  /** Keeps the entries for a follower, which it holds in memory, in step with its checkpoints. */
-  long getMaxEntryIndex(int nodeId) {
+  /**
+   * Keeps the entries for a follower, which it holds in memory, in step with its checkpoints.
+   *
+   * <p>A follower that has stayed in contact and is served from memory is never held back, since it
+   * shortens commits. One that returns would get all cached entries of every group at once.
+   */
+  long getMaxEntryIndex(int nodeId, long matchIndex, boolean isServedFromMemory) {
     Follower follower = followers.get(nodeId);
-    return follower != null && isBehind(follower) ? follower.getSentIndex() : Long.MAX_VALUE;
+    if (follower == null) {
+      // It answers an append before its first heartbeat.
+      boolean isBehind = !isServedFromMemory || retained.hasCheckpointAfter(matchIndex);
+      return isBehind && !isNeededForQuorum(nodeId) ? matchIndex : Long.MAX_VALUE;
+    }
+    boolean isHeld =
+        isBehind(follower)
+            && (!isServedFromMemory || (follower.isReturning && !isNeededForQuorum(nodeId)));
+    return isHeld ? follower.getSentIndex() : Long.MAX_VALUE;
   }
 
   /** An {@code appliedIndex} of 0 means that the follower has no state. */
@@ -94,6 +110,7 @@ public final class CheckpointSender {
       while (!follower.inflight.isEmpty() && follower.inflight.getFirst().index() <= appliedIndex) {
         follower.inflightBytes -= follower.inflight.removeFirst().sizeBytes();
       }
+      follower.isReturning &= isBehind(follower);
       sendRetained(follower);
     }
   }
@@ -117,6 +134,8 @@ public final class CheckpointSender {
               .build();
       receivers.forEach(follower -> send(follower, checkpoint));
       retained.addIfMissed(checkpoint);
+      context.catchUpPacer.recordNewCheckpoint(
+          checkpoint.getRows().getData().size() * Math.max(1, followers.size() - receivers.size()));
     }
   }
 
@@ -143,19 +162,49 @@ public final class CheckpointSender {
   }
 
   private void sendRetained(Follower follower) {
-    if (!follower.reading && isBehind(follower) && hasRoom(follower)) {
-      follower.reading = true;
-      retained.readCheckpointAfter(
-          follower.getSentIndex(),
-          checkpoint -> {
-            follower.reading = false;
-            if (follower.equals(followers.get(follower.nodeId))
-                && checkpoint.getIndex() > follower.getSentIndex()) {
-              send(follower, checkpoint);
-              sendRetained(follower);
-            }
-          });
+    if (follower.reading || !isBehind(follower) || !hasRoom(follower)) {
+      return;
     }
+    follower.reading = true;
+    if (isNeededForQuorum(follower.nodeId)) {
+      readRetained(follower);
+    } else {
+      context.catchUpPacer.submitSend(
+          retained.getSizeBytesAfter(follower.getSentIndex()), () -> readRetained(follower));
+    }
+  }
+
+  /** Live traffic waits for such a follower, so its catch-up yields to nothing. */
+  private boolean isNeededForQuorum(int nodeId) {
+    RaftNode leader = group.getLeader();
+    return leader != null
+        && leader.getMembership().isVoter(nodeId)
+        && !leader.getMembership().isQuorum(id -> id == context.nodeId || isCurrent(leader, id));
+  }
+
+  private boolean isCurrent(RaftNode leader, int nodeId) {
+    Follower follower = followers.get(nodeId);
+    return follower != null && !isBehind(follower) && leader.isFollowerResponsive(nodeId);
+  }
+
+  private void readRetained(Follower follower) {
+    if (context.stopped || !isPresent(follower) || !isBehind(follower)) {
+      follower.reading = false;
+      return;
+    }
+    retained.readCheckpointAfter(
+        follower.getSentIndex(),
+        checkpoint -> {
+          follower.reading = false;
+          if (isPresent(follower) && checkpoint.getIndex() > follower.getSentIndex()) {
+            send(follower, checkpoint);
+            sendRetained(follower);
+          }
+        });
+  }
+
+  private boolean isPresent(Follower follower) {
+    return follower.equals(followers.get(follower.nodeId));
   }
 
   private boolean isBehind(Follower follower) {

@@ -495,12 +495,11 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
     requestedSnapshotIds.add(nodeId);
   }
 
-  /** A follower that is served from memory is never held back, since commits may wait for it. */
   @Override
   public long getMaxSendIndex(int nodeId) {
-    return requireNonNull(raft).getMatchIndex(nodeId) + 1 < log.cache.getFirstIndex()
-        ? checkpointSender.getMaxEntryIndex(nodeId)
-        : Long.MAX_VALUE;
+    long matchIndex = requireNonNull(raft).getMatchIndex(nodeId);
+    return checkpointSender.getMaxEntryIndex(
+        nodeId, matchIndex, matchIndex + 1 >= log.cache.getFirstIndex());
   }
 
   @Override

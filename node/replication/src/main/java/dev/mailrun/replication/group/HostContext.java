@@ -25,6 +25,7 @@ public final class HostContext {
   public final BlockingTasks tasks;
   public final PeerLinks peers;
   public final CheckpointFiles checkpointFiles;
+  public final CatchUpPacer catchUpPacer;
 
   /** Whether the change listeners must run in the next turn. */
   public boolean statusChanged;
@@ -71,6 +72,11 @@ public final class HostContext {
             recovered.ledger(),
             new PeerFitness(environment.loop(), environment.messenger()));
     this.checkpointFiles = new CheckpointFiles(environment, settings.log(), tasks);
+    this.catchUpPacer =
+        new CatchUpPacer(
+            environment.loop(),
+            settings.snapshots().chunkBytes() / 16,
+            settings.tickInterval().toNanos());
   }
 
   public long getNanoTime() {

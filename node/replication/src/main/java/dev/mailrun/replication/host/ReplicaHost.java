@@ -209,6 +209,7 @@ public final class ReplicaHost implements ReplicaManager {
     context.peers.tick(context.getNanoTime());
     context.peers.ledger.tick();
     router.tick();
+    context.catchUpPacer.tick();
     snapshotSender.tick();
     snapshotReceiver.tick();
     if (tickCount++ % SIZE_REFRESH_TICKS == 0) {
@@ -402,6 +403,12 @@ public final class ReplicaHost implements ReplicaManager {
     if (group != null && group.getApplier() != null) {
       group.getApplier().executeUntil(context.getNanoTime() + duration.toNanos());
     }
+  }
+
+  @Override
+  public boolean prepareLeadership(int groupId) {
+    Group group = groups.get(groupId);
+    return group != null && group.getApplier() != null && group.getApplier().prepareLeadership();
   }
 
   @Override
