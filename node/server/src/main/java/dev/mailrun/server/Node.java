@@ -165,6 +165,7 @@ public final class Node {
     workerDiscovery =
         new WorkerDiscovery(
             environment.loop(), environment.random(), member.getMessenger(), dispatcher);
+    partitions.setWorkerSource(workerDiscovery::requestLeadersWorker);
     backups = new BackupService(environment, member, partitions, client, this::openBackupSession);
   }
 

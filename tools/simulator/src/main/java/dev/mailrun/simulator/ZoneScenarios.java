@@ -11,6 +11,7 @@ import dev.mailrun.simulator.cluster.DrawnLimits;
 import dev.mailrun.simulator.cluster.Gateway;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.history.RunHistory;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
@@ -26,12 +27,15 @@ import java.util.stream.Stream;
 /**
  * A zone is cut off from all other machines under an open-loop load, and returns. No send may wait
  * over 5 s or be refused. From the return until the zone leads again, their p99 is at most 100 ms.
+ * In half of the seeds workers reach the zone later than others do, and it must not lead before.
  */
 final class ZoneScenarios {
   private static final Duration SEND_INTERVAL = Duration.ofMillis(20);
   private static final Duration SEND_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
   private static final Duration MAX_RETURN_P99 = Duration.ofMillis(100);
+  private static final Duration WORKER_DELAY = Duration.ofSeconds(6);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final int LOAD_RUN_COUNT = 50;
   private static final int PAYLOAD_BYTES = 256;
 
@@ -66,7 +70,7 @@ final class ZoneScenarios {
   static void cutAndReturn(Simulation simulation) {
     var scenario = new ZoneScenarios(simulation);
     simulation.cluster.getClients().forEach(scenario::startLoad);
-    scenario.cutZone();
+    scenario.cutZone(/* areWorkersLate= */ simulation.random.nextBoolean());
     scenario.awaitReturn();
     scenario.checkReturnWaits();
   }
@@ -81,7 +85,7 @@ final class ZoneScenarios {
     int endSlot = Slots.COUNT / simulation.cluster.getShape().partitionCount() / 2;
     List<String> floodedRunIds = scenario.startRuns("flood-", FLOOD_SEND_COUNT, endSlot);
     clients.stream().skip(1).forEach(scenario::startLoad);
-    scenario.cutZone();
+    scenario.cutZone(/* areWorkersLate= */ false);
     scenario.repeatSends(clients.getFirst(), FLOOD_SEND_COUNT, floodedRunIds::get, true);
     scenario.awaitReturn();
     if (!simulation.scenarioCounters.containsKey("zone.overloaded")) {
@@ -89,7 +93,7 @@ final class ZoneScenarios {
     }
   }
 
-  private void cutZone() {
+  private void cutZone(boolean areWorkersLate) {
     simulation.createWorkloads().planRace(10, 6);
     simulation.scheduler.runFor(Latency.ofMillis(1_000, 2_000).draw(simulation.random));
     List<SimulatedNode> nodes = cluster.getNodes();
@@ -104,11 +108,33 @@ final class ZoneScenarios {
     simulation.allowFailoverDelay();
     simulation.scheduler.trace("FAULT", zone, "is cut off");
     Runnable endPartition = cluster.getNetwork().partition(inside, outside);
+    List<Machine> workers =
+        outside.stream().filter(machine -> machine.toString().startsWith("worker")).toList();
+    Runnable endWorkerPartition = cluster.getNetwork().partition(inside, workers);
     // The nodes are marked dead, and return before their replicas are rebuilt elsewhere.
     simulation.scheduler.runFor(Latency.ofMillis(6_000, 9_000).draw(simulation.random));
     simulation.scheduler.trace("FAULT", zone, "returns");
     endPartition.run();
     isReturning = true;
+    if (areWorkersLate) {
+      checkZoneLeadsNoRun(zone);
+    }
+    endWorkerPartition.run();
+  }
+
+  /** The zone catches up meanwhile, but could execute no handler. */
+  private void checkZoneLeadsNoRun(String zone) {
+    for (long count = WORKER_DELAY.dividedBy(POLL_INTERVAL); count > 0; count--) {
+      simulation.scheduler.runFor(POLL_INTERVAL);
+      for (RunHistory run : simulation.history.getRuns()) {
+        if (cluster
+            .findLeader(run.getRunId())
+            .filter(node -> node.getZone().equals(zone))
+            .isPresent()) {
+          throw new Violation("zone", zone + " leads " + run.getRunId() + " without a worker");
+        }
+      }
+    }
   }
 
   private void awaitReturn() {
@@ -217,8 +243,6 @@ final class ZoneScenarios {
   private void checkReturnWaits() {
     returnWaitsNanos.sort(null);
     Duration p99 = Duration.ofNanos(returnWaitsNanos.get(returnWaitsNanos.size() * 99 / 100));
-    simulation.scenarioCounters.put("zone.return_p99_ms", p99.toMillis());
-    simulation.scenarioCounters.put("zone.return_max_ms", returnWaitsNanos.getLast() / 1_000_000);
     if (p99.compareTo(MAX_RETURN_P99) > 0) {
       throw new Violation(
           "zone",

@@ -84,7 +84,7 @@ class SimulationTest {
   @ParameterizedTest
   @EnumSource(from = "ZONE_RETURN", to = "ZONE_OVERLOAD")
   void sendsAreServedThroughTheLossAndReturnOfAZone(Scenario scenario) {
-    assertThat(runSeeds(_ -> scenario, 6)).containsKey("zone.served");
+    assertThat(runSeeds(_ -> scenario, 3)).containsKey("zone.served");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
  * because a new leader serves only after it has applied the log, and only it knows how far behind
  * it is. It asks for one group at a time, so that a cold JVM takes on load gradually, and first
  * executes that group's log for a while, since a follower's JVM may never have run a command.
+ * Meanwhile it gets workers for the group's workflows, and does not ask until it has them.
  */
 final class LeaderPreference {
   /** Keeps a node that restarts repeatedly, or keeps losing the leadership, from taking it. */
@@ -107,7 +108,10 @@ final class LeaderPreference {
   private void requestPreparedGroup(List<ReplicaStatus> candidates) {
     for (ReplicaStatus replica : candidates) {
       Progress progress = requireNonNull(progressByGroupId.get(replica.groupId()));
-      if (replica.groupId() == preparedGroupId && progress.stableTickCount() == STABLE_TICKS) {
+      if (replica.groupId() == preparedGroupId
+          && progress.stableTickCount() == STABLE_TICKS
+          && (context.replicas().prepareLeadership(preparedGroupId)
+              || progress.leavingTickCount() >= MAX_LEAVING_TICKS)) {
         channel.send(
             replica.leaderNodeId(),
             ControlMessage.newBuilder().setLeadershipRequestGroupId(preparedGroupId));
@@ -125,6 +129,7 @@ final class LeaderPreference {
       // The additional tick covers the transfer.
       Duration duration = context.timeouts().reportInterval().multipliedBy(PREPARATION_TICKS + 1);
       context.replicas().executeLog(preparedGroupId, duration);
+      context.replicas().prepareLeadership(preparedGroupId);
     }
   }
 

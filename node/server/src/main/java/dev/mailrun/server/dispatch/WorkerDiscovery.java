@@ -103,6 +103,20 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     return missedRoundsByWorkflow.values().stream().anyMatch(count -> count >= UNREACHABLE_ROUNDS);
   }
 
+  /**
+   * Returns whether this node has a responsive worker of {@code workflow}. If not, it asks {@code
+   * leaderNodeId}, whose partition it is about to lead, to refer one.
+   */
+  public boolean requestLeadersWorker(String workflow, int leaderNodeId) {
+    WorkerPool pool = dispatcher.findPool(workflow);
+    if (pool != null && dispatcher.hasResponsiveWorker(pool)) {
+      return true;
+    }
+    var request = DiscoveryMessage.newBuilder().addRequestedWorkflows(workflow).build();
+    messenger.send(leaderNodeId, PeerChannel.DISPATCH, request);
+    return false;
+  }
+
   private void runRound() {
     loop.schedule(ROUND_NANOS, this::runRound);
     if (!nodes.isEmpty() && ++roundCount * ROUND_MILLIS > computeDiscoveryMillis()) {

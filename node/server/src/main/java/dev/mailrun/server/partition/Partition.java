@@ -6,6 +6,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.migration.log.EarlierVersions;
+import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.replication.StateMachine;
@@ -33,6 +34,8 @@ public final class Partition implements StateMachine.Reloadable {
     void onClose(Partition partition);
 
     boolean isChangeJournalEnabled();
+
+    boolean requestWorker(String workflow, int leaderNodeId);
   }
 
   private final PartitionContext context;
@@ -221,6 +224,18 @@ public final class Partition implements StateMachine.Reloadable {
     batch.getCommandsList().forEach(commands::addCommand);
     CommandBatch header = batch.toBuilder().clearCommands().build();
     return new AnnouncedEntry(index, header, commands, loader, context.readBudget());
+  }
+
+  /** A build is active until the leader has been without its workers for 5 to 10 s. */
+  @Override
+  public boolean prepareLeadership() {
+    boolean hasWorkers = true;
+    for (BuildRecord build : engine.getBuilds().listRecords()) {
+      if (build.getActive()) {
+        hasWorkers &= listener.requestWorker(build.getWorkflow(), replica.getLeaderNodeId());
+      }
+    }
+    return hasWorkers;
   }
 
   @Override

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one node, by slot. */
 public final class Partitions implements StateMachine.Factory {
+  /** Finds workers for a follower that is about to lead. */
+  public interface WorkerSource {
+    /** Returns whether this node has a worker of {@code workflow}, and else asks for one. */
+    boolean requestWorker(String workflow, int leaderNodeId);
+  }
+
   private final PartitionContext context;
   private final RunLoader loader;
 
@@ -34,6 +40,7 @@ public final class Partitions implements StateMachine.Factory {
   private final List<Consumer<Leadership>> leadershipListeners = new ArrayList<>();
 
   private final DeliveryGate deliveryGate = new DeliveryGate();
+  private WorkerSource workerSource = (_, _) -> true;
   private boolean isChangeJournalEnabled;
   private long commandCount;
   private long proposedCommandCount;
@@ -87,6 +94,10 @@ public final class Partitions implements StateMachine.Factory {
   /** Calls {@code listener} at the start of each leadership, so that it can add a service. */
   public void addLeadershipListener(Consumer<Leadership> listener) {
     leadershipListeners.add(listener);
+  }
+
+  public void setWorkerSource(WorkerSource source) {
+    workerSource = source;
   }
 
   public @Nullable Partition findPartition(int slot) {
@@ -218,6 +229,11 @@ public final class Partitions implements StateMachine.Factory {
     @Override
     public boolean isChangeJournalEnabled() {
       return isChangeJournalEnabled;
+    }
+
+    @Override
+    public boolean requestWorker(String workflow, int leaderNodeId) {
+      return workerSource.requestWorker(workflow, leaderNodeId);
     }
 
     @Override
