@@ -33,3 +33,15 @@ A task omits finished scopes, and with them the last event. So a scope's record 
 
 A step is wrapped with a call of `next`. A handler is not: it suspends either by an `Error` or by blocking its thread for days, so a wrapper
 would see failures that are none, time the waits, and be able to swallow the suspension. It gets a scope that exits at each decision instead.
+
+## Measured
+
+Three nodes, two workers, Prometheus 2.42 and the client shared three cores of a busy machine.
+
+| Case | Result |
+|---|---|
+| 5,000 runs fail within 14 s | The counters sum to 5,000, and so do the 12 log lines. `MailrunRunsFailing` fired before the last start |
+| `GET /v1/workflows` among 55,000 runs, five times | 203 to 514 ms; `run-count` takes 139 to 181 ms |
+| A batch of 1,000 events, three alternating rounds | 49, 49 and 39 ms without headers; 63, 50 and 47 ms with `traceparent` |
+
+The first published jar of the optional module was empty, because excluding every artifact from shading also excludes the module's own.

@@ -39,9 +39,9 @@
         <artifactId>maven-shade-plugin</artifactId>
         <configuration>
           <artifactSet>
-            <excludes>
-              <exclude>*:*</exclude>
-            </excludes>
+            <includes>
+              <include>dev.mailrun:mailrun-observability</include>
+            </includes>
           </artifactSet>
         </configuration>
       </plugin>

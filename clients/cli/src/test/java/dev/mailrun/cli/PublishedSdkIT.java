@@ -54,6 +54,15 @@ final class PublishedSdkIT {
   }
 
   @Test
+  void observabilityJarHasOnlyItsOwnClasses() throws Exception {
+    try (var jar = new JarFile("../observability/target/published/mailrun-observability.jar")) {
+      assertThat(jar.stream().map(JarEntry::getName).filter(name -> name.endsWith(".class")))
+          .contains("dev/mailrun/observability/TracingInterceptor.class")
+          .allMatch(name -> name.startsWith("dev/mailrun/observability/"));
+    }
+  }
+
+  @Test
   void sdkExposesNoClassOfItsPrivateLibraries() throws Exception {
     List<String> arguments = new ArrayList<>(List.of("-protected", "-cp", SDK_JAR));
     try (var jar = new JarFile(SDK_JAR)) {
