@@ -20,7 +20,7 @@ demo: build
 
 dist: build
 	rm -rf dist
-	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/testkit -am deploy
+	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/testkit,clients/observability -am deploy
 	scripts/create-archive $(ARCHIVE)
 
 # The inner loop: formatting, compilation and the tests that need no cluster, browser or simulator.

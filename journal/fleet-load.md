@@ -260,3 +260,29 @@ These were tried and not kept, except for the 6 ms:
 **Question.** Do twelve aged nodes of two cores, with disks of 3,000 operations and 125 MiB a second, sustain 40,000 `long` sends/s, with continuous
 backups and through the replacement of a node? One machine of 32 cores cannot answer it: the nodes alone take 24 cores, and they would share one disk.
 The smallest cluster for it has the twelve nodes, two machines for workers, one generator, and five for an S3 store that holds the backups.
+
+### The first run, at 831c17de
+
+Twelve machines in three zones, with TLS, a memory limit of 2 GiB and those disk limits. They held 1M live and 200M closed runs, which is 6.4 GiB of live
+runs and 50M closed ones on each. So the memory was a third of the live bytes, not a quarter. Hosts took 10 to 25% of a core from each node, and the tunnels about 45%. One run, 21 core-hours.
+
+| Phase | Ack p50; p99, ms | Refused |
+|---|---|---|
+| The first 30 s of the warm-up, at 25,000/s | 40 to 170; about 1,000 | Some hundreds a second |
+| 25,000/s, 120 s | 20; 131 | 0 |
+| 40,000/s, 120 s | 50; 500 | 873 |
+| 25,000/s, 240 s from the emptying of one node | 43; 1,442 | 46,567 |
+
+Neither rate was sustained. Servers took 513 µs a send at 25,000/s. Nodes did 1,000 to 1,600 reads a second and wrote 30 to 55 MB/s; the sources of the refill reached 3,000 reads.
+
+| Finding | Evidence |
+|---|---|
+| The compiler takes a third of a core for three minutes | 30 to 41% on a slow node, despite the AOT cache and the warm-up |
+| Cleaning the record log begins after some minutes, and costs as much as the store's writes | The flush thread went from 0 to 21% of a core |
+| Backups fall behind | An increment took over 100 s. One node that answers late, or one change of leader, fails the whole backup. The newest was 447 s old at the end |
+| The first full backup is slow from a cold disk | About 14 MB/s a node, with 1,000 to 1,400 reads a second |
+| The refill runs at 15 to 35 MB/s, and repeats its work | It had not ended after five minutes. Leaders changed, and each change began the live runs again |
+| The busiest runs fall behind | Send-to-handler p99 452 ms at 25,000/s. The busiest of the Zipf distribution gets about 150 events a second, and each needs a commit of its own; this cause was not isolated |
+
+The check reported 41 runs as `RUNNING after its last event`, all in the second second of the warm-up. I read five, and each had completed within 2 s of the load's start.
+The checker's timeout of 60 s without progress had begun before its wait of 133 s for the start. It now restarts with each finished run, as it did for shipments. The other 347,601 runs were right.

@@ -13,19 +13,19 @@ import picocli.CommandLine.ExitCode;
 
 /** Preloads nodes that have different partitions, and continues their runs in two shards. */
 class AgedFleetBenchTest {
-  private static final int NODE_COUNT = 4;
+  private static final int SERVER_COUNT = 4;
   private static final int SHARD_COUNT = 2;
 
   @TempDir Path directory;
 
   @Test
   void shardsContinueTheRunsOfSeparatePreloads() throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, NODE_COUNT, 1)) {
+    try (TestCluster cluster = TestCluster.start(directory, SERVER_COUNT, 1)) {
       assertThat(cluster.runCommand("cluster", "status", "--wait=90s").exitCode()).isZero();
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < SERVER_COUNT; index++) {
         cluster.getNode(index).requestStop();
       }
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < SERVER_COUNT; index++) {
         cluster.getNode(index).awaitStop(TestCluster.TIMEOUT);
       }
       var refused = preloadNode(cluster, 0, "--json");
@@ -33,16 +33,16 @@ class AgedFleetBenchTest {
       assertThat(refused.error()).contains("requires --preload-at");
 
       String preloadAt = "--preload-at=" + System.currentTimeMillis();
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < SERVER_COUNT; index++) {
         var preload = preloadNode(cluster, index, preloadAt);
         assertThat(preload.exitCode()).as(preload.error()).isZero();
       }
       assertThat(PreloadManifest.read(directory.resolve("manifest.json")).nodeRunFraction())
           .isBetween(0.6, 0.9);
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < SERVER_COUNT; index++) {
         cluster.getNode(index).restart();
       }
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < SERVER_COUNT; index++) {
         cluster.waitUntilReady(index);
       }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Checks runs concurrently. A run whose handler is behind is read again, until no check at all has
@@ -54,7 +55,8 @@ public final class Verifier {
   private final Findings findings;
   private final Listener listener;
   private final Duration timeout;
-  private volatile long lastProgressNanos = System.nanoTime();
+  private final LongSupplier nanoClock;
+  private volatile long lastProgressNanos;
   private volatile boolean unreachable;
 
   /** What the runs are compared with. */
@@ -73,6 +75,18 @@ public final class Verifier {
       Findings findings,
       Listener listener,
       Duration timeout) {
+    this(client, expectations, findings, listener, timeout, System::nanoTime);
+  }
+
+  Verifier(
+      MailrunClient client,
+      Expectations expectations,
+      Findings findings,
+      Listener listener,
+      Duration timeout,
+      LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    lastProgressNanos = nanoClock.getAsLong();
     this.client = client;
     this.workload = expectations.workload;
     this.ledger = expectations.ledger;
@@ -122,6 +136,7 @@ public final class Verifier {
 
   /** Checks a long run whose last event was just stored, usually with one read. */
   public void checkJourneyAfterDelay(JourneyTotals totals) {
+    resetTimeout();
     LockSupport.parkNanos(RETRY_DELAY.toNanos());
     checkJourney(totals);
   }
@@ -186,7 +201,7 @@ public final class Verifier {
   private boolean attemptCheck(String runId, Check check) {
     try {
       check.run();
-      lastProgressNanos = System.nanoTime();
+      lastProgressNanos = nanoClock.getAsLong();
     } catch (Mismatch mismatch) {
       if (mismatch.isTemporary() && !hasTimedOut()) {
         return false;
@@ -210,12 +225,12 @@ public final class Verifier {
   }
 
   private boolean hasTimedOut() {
-    return System.nanoTime() - lastProgressNanos > timeout.toNanos();
+    return nanoClock.getAsLong() - lastProgressNanos > timeout.toNanos();
   }
 
   /** Restarts the timeout, at the beginning of a phase. */
   void resetTimeout() {
-    lastProgressNanos = System.nanoTime();
+    lastProgressNanos = nanoClock.getAsLong();
   }
 
   void runConcurrently(int count, IntConsumer action) {

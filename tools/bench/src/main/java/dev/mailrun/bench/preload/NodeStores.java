@@ -79,15 +79,17 @@ final class NodeStores {
   }
 
   /**
-   * Replaces each node's store by a copy of the one in {@code source}, with its own replicas. Each
-   * partition's metadata gets the fields of {@code addition}.
+   * Replaces each node's store by the one in {@code source}, with its own replicas. The first node
+   * gets {@code source} itself. Each partition's metadata gets the fields of {@code addition}.
    */
-  void installCopies(Path source, PartitionMetadata addition) {
+  void installStore(Path source, PartitionMetadata addition) throws IOException {
+    List<Path> directories = List.copyOf(replicaRowsByStore.keySet());
+    directories.parallelStream().forEach(NodeStores::deleteDirectory);
+    directories.parallelStream().skip(1).forEach(directory -> copyStore(source, directory));
+    Files.move(source, directories.getFirst());
     replicaRowsByStore.entrySet().parallelStream()
         .forEach(
             node -> {
-              deleteDirectory(node.getKey());
-              copyStore(source, node.getKey());
               try (StateStore store = openStore(node.getKey())) {
                 node.getValue().replaceValues(_ -> true, replica -> addMetadata(replica, addition));
                 store.write(node.getValue());

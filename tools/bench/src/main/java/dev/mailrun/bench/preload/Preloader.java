@@ -112,7 +112,7 @@ public final class Preloader implements AutoCloseable {
     }
     printProgress("Wrote %d live runs".formatted(liveRunCount - liveBulkEnd));
     loadInBulk(image, _ -> {});
-    nodes.installCopies(image, ArchiveLoader.createMetadata(closed));
+    nodes.installStore(image, ArchiveLoader.createMetadata(closed));
     printProgress("Copied the store to each node");
     return new PreloadManifest.RunSizes(
         liveRunBytes, closedBytes[2], closedBytes[0], closedBytes[3], closedBytes[1]);
