@@ -55,11 +55,11 @@ final class LocalLimits {
       return null;
     }
     long now = partition.getTime();
-    if (queue.getNextStartTime() >= now + 1) {
+    if (queue.getNextStartTime() >= (double) now + 1) {
       scheduleFirst(queue);
       return null;
     }
-    queue.lastStartTime = Math.max(now, queue.getNextStartTime());
+    queue.lastStartTime = Math.max((double) now, queue.getNextStartTime());
     removeRun(runId);
     return permit;
   }

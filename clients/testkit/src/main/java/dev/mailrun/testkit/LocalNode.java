@@ -181,11 +181,17 @@ final class LocalNode implements RequestSession {
           deferredTasks.add(work);
         } else if (work.index() != Table.LIMITED) {
           worker.executeTask(partition.buildTask(work.runId()));
-        } else if (partition.limits.acquirePermit(work.runId()) instanceof Permit permit) {
-          worker.executeTask(
-              partition.buildTask(work.runId()).toBuilder().setPermit(permit).build());
+        } else {
+          executeLimitedTask(work.runId());
         }
       }
+    }
+  }
+
+  private void executeLimitedTask(String runId) {
+    Permit permit = partition.limits.acquirePermit(runId);
+    if (permit != null) {
+      worker.executeTask(partition.buildTask(runId).toBuilder().setPermit(permit).build());
     }
   }
 

@@ -275,7 +275,7 @@ final class LimitScenario {
           try {
             context.parallel(steps);
           } catch (StepFailedException e) {
-            return e.getMessage();
+            return e.toString();
           }
           return "";
         });

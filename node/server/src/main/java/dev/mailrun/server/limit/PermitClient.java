@@ -209,7 +209,7 @@ public final class PermitClient {
 
   /** A queue whose workers are absent needs no permit, but an operator needs its length. */
   private boolean isReportDue(long waitingCount) {
-    return waitingCount == 0 || lastRequest.getWaitingCount() == 0
+    return (waitingCount == 0 || lastRequest.getWaitingCount() == 0)
         ? waitingCount != lastRequest.getWaitingCount()
         : loop.getNanoTime() - lastSendNanos >= REPORT_PERIOD_NANOS;
   }
