@@ -60,6 +60,9 @@ final class LimitScenario {
   /** It outlasts the lease of a former leader's permits, so only a reclaim keeps it counted. */
   private static final Duration LONG_STEP_DURATION = Duration.ofSeconds(9);
 
+  /** It is shorter than a worker's lease, so only their expiry keeps the permits from a burst. */
+  private static final Duration SHORT_PAUSE = Duration.ofSeconds(1);
+
   private static final int RUN_COUNT = 100;
   private static final StepOptions RATE = StepOptions.DEFAULT.withRateLimit("carrier", 20);
   private static final StepOptions CONCURRENCY =
@@ -100,7 +103,7 @@ final class LimitScenario {
     runScript(simulation, LimitScenario::injectFaults);
   }
 
-  /** Without faults, a queue that has formed during an outage of all workers is served in order. */
+  /** A queue uses its rate, and keeps its order through a pause and an outage of all workers. */
   static void runQueue(Simulation simulation) {
     runScript(simulation, LimitScenario::serveQueue);
   }
@@ -131,6 +134,8 @@ final class LimitScenario {
     }
     scheduler.runFor(Duration.ofSeconds(3));
     checker.checkUtilization(requireNonNull(RATE.rateLimit()));
+    workers.forEach(worker -> scheduler.schedule(SHORT_PAUSE, worker.pause()));
+    scheduler.runFor(SHORT_PAUSE.multipliedBy(2));
     workers.forEach(worker -> worker.shutDown(TIMEOUT));
     scheduler.runFor(Duration.ofSeconds(3));
     workers.replaceAll(worker -> startWorker(worker.getMachine()));
