@@ -34,10 +34,17 @@ public final class RunSearch {
 
   /** Returns a page from the filter's cursor on, which may be short although another follows. */
   public CompletableFuture<QueryResult> readPage() {
-    if (filter.getLabelsCount() == 0) {
-      return executeQuery(filter);
-    }
-    return readRange(selectRange(filter, SAMPLED_SLOTS)).thenCompose(this::extendPage);
+    CompletableFuture<QueryResult> page =
+        filter.getLabelsCount() == 0
+            ? executeQuery(filter)
+            : readRange(selectRange(filter, SAMPLED_SLOTS)).thenCompose(this::extendPage);
+    return filter.getEndSlot() == 0
+        ? page
+        : page.thenApply(
+            result ->
+                hasReachedEnd(result, filter)
+                    ? result.toBuilder().clearNextCursor().build()
+                    : result);
   }
 
   /** Returns a result with the number of all matches, or the refusal of one of the queries. */
@@ -62,7 +69,7 @@ public final class RunSearch {
         first.getRunsCount() == 0
             ? Slots.COUNT
             : Math.ceilDiv(2 * SAMPLED_SLOTS * missingCount, first.getRunsCount());
-    int endSlot = Math.min(firstSlot + slotCount, Slots.COUNT);
+    int endSlot = Math.min(firstSlot + slotCount, getEndSlot(filter));
     var page = CompletableFuture.completedFuture(first);
     for (int slot = firstSlot; slot < endSlot; slot += SLOTS_PER_RANGE) {
       ListRuns range = selectRange(startAt(slot).setLimit(missingCount).build(), SLOTS_PER_RANGE);
@@ -110,8 +117,12 @@ public final class RunSearch {
   }
 
   private static ListRuns selectRange(ListRuns request, int slotCount) {
-    int endSlot = Math.min(request.getCursor().getSlot() + slotCount, Slots.COUNT);
+    int endSlot = Math.min(request.getCursor().getSlot() + slotCount, getEndSlot(request));
     return request.toBuilder().setEndSlot(endSlot).build();
+  }
+
+  private static int getEndSlot(ListRuns request) {
+    return request.getEndSlot() == 0 ? Slots.COUNT : request.getEndSlot();
   }
 
   /** Returns true if a partition or a range has ended, and false if a page was full. */

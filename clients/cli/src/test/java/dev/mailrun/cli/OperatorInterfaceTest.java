@@ -10,6 +10,7 @@ import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.protocol.HistoryEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +135,16 @@ class OperatorInterfaceTest {
         .contains("reset_refused", "closedAt");
     assertThat(run("reset", "bad-1", "--new-idempotency-keys"))
         .isEqualTo("Reset bad-1 to position 1");
+
+    List<String> shardedIds = new ArrayList<>();
+    for (int index = 0; index < 7; index++) {
+      shardedIds.addAll(
+          http.get("/v1/runs?label=deploy:bad&shard=" + index + "/7")
+              .json()
+              .findValuesAsText("runId"));
+    }
+    assertThat(shardedIds).containsExactlyInAnyOrder("bad-1", "bad-2", "bad-3");
+    assertThat(http.get("/v1/runs?shard=7/7").status()).isEqualTo(400);
 
     run("start", "idle-1", "idle", filter);
     run("start", "idle-2", "idle", filter);

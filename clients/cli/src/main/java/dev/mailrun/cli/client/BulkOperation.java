@@ -5,17 +5,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * outcome is unknown, so the action must be idempotent or have preconditions.
  */
 final class BulkOperation {
-  private static final int PAGE_SIZE = 1_000;
+  /**
+   * Each shard alternates between a page and its batch. Together they leave two thirds of a node's
+   * least admission limit to live traffic.
+   */
+  private static final int SHARD_COUNT = 8;
 
-  /** Together these leave two thirds of a node's least admission limit to live traffic. */
   private static final int MAX_BATCH_SIZE = 250;
-
-  private static final int MAX_PENDING_BATCHES = 8;
+  private static final int MAX_PAGE_SIZE = 1_000;
 
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(50);
@@ -40,7 +38,6 @@ final class BulkOperation {
   private final Function<JsonNode, ObjectNode> createBody;
   private final int rate;
   private final BulkSummary summary;
-  private final ArrayDeque<Future<?>> pendingBatches = new ArrayDeque<>();
   private long nextBatchNanos = System.nanoTime();
   private long nextProgressNanos = System.nanoTime() + SECOND_NANOS;
 
@@ -66,20 +63,14 @@ final class BulkOperation {
   /** Returns once every run has a result in the summary. Reports progress each second. */
   void execute(List<ApiRequest> listings, Consumer<String> progress)
       throws IOException, InterruptedException {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try {
       for (ApiRequest listing : listings) {
-        String pageToken = null;
-        do {
-          JsonNode page =
-              readPage(
-                  listing
-                      .withParameter("pageSize", PAGE_SIZE)
-                      .withParameter("pageToken", pageToken));
-          submitRuns(page.path("runs").valueStream().toList(), executor, progress);
-          pageToken = page.path("nextPageToken").textValue();
-        } while (pageToken != null);
+        ParallelCalls.runForEach(
+            IntStream.range(0, SHARD_COUNT).boxed().toList(),
+            index ->
+                applyToListing(
+                    listing.withParameter("shard", index + "/" + SHARD_COUNT), progress));
       }
-      waitForBatches(0);
     } catch (ApiException e) {
       if (!summary.isEmpty()) {
         progress.accept(
@@ -105,45 +96,47 @@ final class BulkOperation {
     }
   }
 
-  private void submitRuns(List<JsonNode> runs, ExecutorService executor, Consumer<String> progress)
+  /** Returns the number of pages. */
+  private int applyToListing(ApiRequest listing, Consumer<String> progress)
       throws IOException, InterruptedException {
-    reportProgress(progress);
-    if (batchRequest == null) {
-      runs.forEach(run -> summary.addResult(run.path("runId").asText(), ApiClient.createObject()));
-      return;
-    }
-    int batchSize = Math.clamp(rate / 10, 1, MAX_BATCH_SIZE);
-    for (int index = 0; index < runs.size(); index += batchSize) {
-      List<JsonNode> batch = runs.subList(index, Math.min(index + batchSize, runs.size()));
-      waitForBatches(MAX_PENDING_BATCHES - 1);
-      // The time of reading one page is made up for, but no longer delay.
-      nextBatchNanos = Math.max(nextBatchNanos, System.nanoTime() - SECOND_NANOS / 10);
-      TimeUnit.NANOSECONDS.sleep(nextBatchNanos - System.nanoTime());
-      nextBatchNanos += SECOND_NANOS * batch.size() / rate;
-      pendingBatches.add(executor.submit(() -> applyBatch(batchRequest, batch)));
+    int pageSize = batchRequest == null ? MAX_PAGE_SIZE : Math.clamp(rate / 10, 1, MAX_BATCH_SIZE);
+    int pageCount = 0;
+    String pageToken = null;
+    do {
+      JsonNode page =
+          readPage(
+              listing.withParameter("pageSize", pageSize).withParameter("pageToken", pageToken));
+      List<JsonNode> runs = page.path("runs").valueStream().toList();
+      if (batchRequest == null) {
+        runs.forEach(
+            run -> summary.addResult(run.path("runId").asText(), ApiClient.createObject()));
+      } else if (!runs.isEmpty()) {
+        TimeUnit.NANOSECONDS.sleep(reserveStartNanos(runs.size()) - System.nanoTime());
+        applyBatch(batchRequest, runs);
+      }
       reportProgress(progress);
-    }
+      pageCount++;
+      pageToken = page.path("nextPageToken").textValue();
+    } while (pageToken != null);
+    return pageCount;
   }
 
-  private void reportProgress(Consumer<String> progress) {
+  /** Returns when a batch of {@code runCount} may start. A delay of up to 0.1 s is made up for. */
+  private synchronized long reserveStartNanos(int runCount) {
+    long startNanos = Math.max(nextBatchNanos, System.nanoTime() - SECOND_NANOS / 10);
+    nextBatchNanos = startNanos + SECOND_NANOS * runCount / rate;
+    return startNanos;
+  }
+
+  private synchronized void reportProgress(Consumer<String> progress) {
     if (System.nanoTime() - nextProgressNanos >= 0) {
       nextProgressNanos = System.nanoTime() + SECOND_NANOS;
       progress.accept(summary.describeProgress());
     }
   }
 
-  private void waitForBatches(int maxPendingCount) throws IOException, InterruptedException {
-    try {
-      while (pendingBatches.size() > maxPendingCount) {
-        pendingBatches.remove().get();
-      }
-    } catch (ExecutionException e) {
-      throw ParallelCalls.unwrapFailure(e);
-    }
-  }
-
-  /** Repeats the runs whose result is retryable, and returns the number of attempts. */
-  private int applyBatch(ApiRequest request, List<JsonNode> batch)
+  /** Repeats the runs whose result is retryable. */
+  private void applyBatch(ApiRequest request, List<JsonNode> batch)
       throws IOException, InterruptedException {
     List<JsonNode> remaining = batch;
     for (int attempt = 1; ; attempt++) {
@@ -156,7 +149,7 @@ final class BulkOperation {
         }
       }
       if (remaining.isEmpty()) {
-        return attempt;
+        return;
       }
       backOff(attempt);
     }

@@ -32,18 +32,13 @@ final class ParallelCalls {
         }
         return results;
       } catch (ExecutionException e) {
-        throw unwrapFailure(e);
+        if (e.getCause() instanceof RuntimeException unchecked) {
+          throw unchecked;
+        }
+        throw e.getCause() instanceof IOException checked ? checked : new IOException(e);
       } finally {
         executor.shutdownNow();
       }
     }
-  }
-
-  /** Returns the cause of {@code failure}, or throws it if it is unchecked. */
-  static IOException unwrapFailure(ExecutionException failure) {
-    if (failure.getCause() instanceof RuntimeException unchecked) {
-      throw unchecked;
-    }
-    return failure.getCause() instanceof IOException checked ? checked : new IOException(failure);
   }
 }

@@ -84,9 +84,11 @@ class ApiClientTest extends ScriptedServerTestBase {
             sendJson(
                 exchange,
                 200,
-                exchange.getRequestURI().getQuery().contains("pageToken=second")
-                    ? "{" + formatRuns("c", "closed") + "}"
-                    : "{" + formatRuns("a", "b") + ",\"nextPageToken\":\"second\"}"));
+                !exchange.getRequestURI().getQuery().contains("shard=3/")
+                    ? "{\"runs\":[]}"
+                    : exchange.getRequestURI().getQuery().contains("pageToken=second")
+                        ? "{" + formatRuns("c", "closed") + "}"
+                        : "{" + formatRuns("a", "b") + ",\"nextPageToken\":\"second\"}"));
     var bodies = new CopyOnWriteArrayList<String>();
     server.createContext(
         "/v1/run-batches/resume",

@@ -121,7 +121,10 @@ public final class Tasks {
     }
     Parking.recordFailure(run, failure.getCause(), failure.getPark(), context);
     if (failure.getReplacesFailure()) {
-      run.record.setHasReplacedFailure(true);
+      // An earlier worker would start a step without the commit that fences a resume.
+      run.record
+          .setHasReplacedFailure(true)
+          .setMinWorkerProtocolVersion(Math.max(run.record.getMinWorkerProtocolVersion(), 4));
     }
     if (context.rules().recordsFailedBuilds() && failure.hasDecodeFailureBuild()) {
       recordDecodeFailure(run.record, failure.getDecodeFailureBuild());

@@ -2,11 +2,13 @@ package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.engine.command.Permission;
+import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunSearch;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.WorkflowCount;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -15,11 +17,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The routes that list and count the runs that match a filter. */
 final class RunListRoutes {
   private static final List<String> STATUS_NAMES =
       List.of("running", "parked", "cancelling", "completed", "failed", "cancelled");
+
+  private static final Pattern SHARD = Pattern.compile("([0-9]{1,4})/([0-9]{1,4})");
 
   private final RunService runs;
 
@@ -29,7 +35,7 @@ final class RunListRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        createFilterRoute("/v1/runs", this::listRuns).withPaging(),
+        createFilterRoute("/v1/runs", this::listRuns).withPaging().withQueryParameters("shard"),
         createFilterRoute("/v1/run-count", this::countRuns),
         createFilterRoute("/v1/workflows", this::countByWorkflow));
   }
@@ -44,6 +50,7 @@ final class RunListRoutes {
 
   private void listRuns(Exchange exchange) {
     ListRuns.Builder filter = parseFilter(exchange);
+    ListCursor start = selectShard(exchange, filter);
     ListingPage.answerRequest(
         runs,
         exchange,
@@ -51,10 +58,30 @@ final class RunListRoutes {
             "runs",
             (queries, cursor, limit) ->
                 new RunSearch(
-                        filter.setCursor(cursor).setLimit(limit).build(), queries::executeQuery)
+                        filter
+                            .setCursor(cursor.getSlot() < start.getSlot() ? start : cursor)
+                            .setLimit(limit)
+                            .build(),
+                        queries::executeQuery)
                     .readPage(),
             QueryResult::getRunsList,
             RunJson::writeSummary));
+  }
+
+  /** Ends {@code filter} with the shard that the request names, and returns the shard's start. */
+  private static ListCursor selectShard(Exchange exchange, ListRuns.Builder filter) {
+    String shard = exchange.getQueryParameter("shard");
+    if (shard == null) {
+      return ListCursor.getDefaultInstance();
+    }
+    Matcher numbers = SHARD.matcher(shard);
+    int count = numbers.matches() ? Integer.parseInt(numbers.group(2)) : 0;
+    int index = count == 0 ? 0 : Integer.parseInt(numbers.group(1));
+    if (index >= count) {
+      throw Problem.invalidArgument("shard must be INDEX/COUNT, with 0 <= INDEX < COUNT < 10000");
+    }
+    filter.setEndSlot((index + 1) * Slots.COUNT / count);
+    return ListCursor.newBuilder().setSlot(index * Slots.COUNT / count).build();
   }
 
   private void countRuns(Exchange exchange) {

@@ -27,6 +27,10 @@ paths:
         - $ref: "#/components/parameters/retryingStepFilter"
         - $ref: "#/components/parameters/lacksVersionFilter"
         - $ref: "#/components/parameters/needsVersionCallFilter"
+        - name: shard
+          in: query
+          description: INDEX/COUNT, from 0. Lists one of COUNT disjoint parts, which can be read at the same time.
+          schema: {type: string}
         - $ref: "#/components/parameters/startedAfterFilter"
         - $ref: "#/components/parameters/startedBeforeFilter"
         - $ref: "#/components/parameters/closedAfterFilter"

@@ -24,8 +24,10 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
@@ -218,6 +220,27 @@ class ClusterClientTest {
     submitWithLostReply(SEND);
     cluster.advanceMillis(11_000);
     assertThat(results).containsExactly(ResultCode.valueOf("RESULT_CODE_" + expected));
+  }
+
+  @Test
+  void failedRunDoesNotSettleALostSendThatCouldFollowItsReset() {
+    var closed =
+        CommandResult.newBuilder()
+            .setCode(RESULT_CODE_RUN_CLOSED)
+            .setRunStatus(RunStatus.RUN_STATUS_FAILED);
+    second.responder = request -> Response.newBuilder().setResult(closed);
+    third.responder = second.responder;
+    submitWithLostReply(SEND);
+    cluster.advanceMillis(11_000);
+    assertThat(results).containsExactly(RESULT_CODE_UNKNOWN);
+  }
+
+  @Test
+  void resetThatIsStillClaimingKeysIsUnknownAndNotRefused() {
+    first.answerWith(ResultCode.RESULT_CODE_QUEUED);
+    submit(SEND.toBuilder().setReset(ResetRun.newBuilder().setRequestToken(1)).build());
+    cluster.advanceMillis(11_000);
+    assertThat(results).containsExactly(RESULT_CODE_UNKNOWN);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.mailrun.simulator.reset;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
+import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_RELEASE;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_REPLY;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
@@ -10,6 +11,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_COMPLETED;
 import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.KeyEntry;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.MarkerKind;
@@ -18,6 +20,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunKey;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.workload.Operator;
 import java.util.ArrayList;
@@ -84,14 +87,39 @@ final class OrderChecker {
       } else if (kind == MARKER_KIND_STEP_START) {
         order.finishedSteps.add(entry.getMarker().getName());
       }
-      if (entry.getStep().hasResult()
-          || entry.hasStartChild()
-          || entry.hasSendEvent()
-          || kind == MARKER_KIND_REPLY
-          || (entry.getWait().getCloseOnTimeout() && entry.getWait().getEventsCount() == 0)) {
+      if (hasEffect(entry)) {
         effects.add(entry.toBuilder().clearPriorState().build());
       }
     }
+  }
+
+  static boolean hasEffect(HistoryEntry entry) {
+    return entry.getStep().hasResult()
+        || entry.hasStartChild()
+        || entry.hasSendEvent()
+        || entry.getMarker().getKind() == MARKER_KIND_REPLY
+        || (entry.getWait().getCloseOnTimeout() && entry.getWait().getEventsCount() == 0);
+  }
+
+  /** An open run has exactly the keys that its handler believes it has. */
+  void checkKeys(QueryResult page) {
+    Set<String> expected = new HashSet<>();
+    Set<String> actual =
+        new HashSet<>(page.getRun().getKeysList().stream().map(RunKey::getKey).toList());
+    for (HistoryEntry entry : page.getHistoryList()) {
+      KeyEntry change = entry.getKey();
+      if (entry.hasKey() && entry.getRecordedAt() == 0) {
+        expected.remove(change.getKey());
+        actual.remove(change.getKey());
+      } else if (change.getOperation() == KEY_OPERATION_RELEASE) {
+        expected.remove(change.getKey());
+      } else if (change.getResult() == RESULT_CODE_OK) {
+        expected.add(change.getKey());
+      }
+    }
+    check(
+        page.getHasMore() || page.getRun().getClosedAt() != 0 || actual.equals(expected),
+        "it has the keys " + actual + ", not " + expected);
   }
 
   void recordForce() {

@@ -150,7 +150,7 @@ final class OrderRepair {
     ResetRun.Builder reset =
         ResetRun.newBuilder().setInstanceId(run.getInstanceId()).setClosedAt(run.getClosedAt());
     if (order.fault == Order.Fault.HANDLER || random.nextBoolean()) {
-      reset.setPosition(random.nextInt(history.size() + 1));
+      reset.setPosition(drawPosition(history));
     }
     reset.setNewIdempotencyKeys(random.nextInt(8) == 0);
     Runnable next = () -> submitReset(reset, history);
@@ -160,6 +160,18 @@ final class OrderRepair {
       case 3 -> sendToKey(next);
       default -> next.run();
     }
+  }
+
+  /** Half of the positions discard exactly one effect, which no other refusal can then hide. */
+  private int drawPosition(List<HistoryEntry> history) {
+    if (random.nextBoolean()) {
+      return random.nextInt(history.size() + 1);
+    }
+    int position = history.size() - 1;
+    while (position > 0 && !OrderChecker.hasEffect(history.get(position))) {
+      position--;
+    }
+    return Math.max(position, 0);
   }
 
   private void resumeRun(List<HistoryEntry> history) {
@@ -282,12 +294,13 @@ final class OrderRepair {
 
   private void checkReset(ResetRun request, int position, List<HistoryEntry> history) {
     operator.submitQuery(
-        createQuery().setDescribe(DescribeRun.getDefaultInstance()).build(),
+        createQuery().setReadHistory(ReadHistory.newBuilder().setIncludePayloads(true)).build(),
         result ->
             readHistory(
                 result.getRun().getResetCount(),
                 new ArrayList<>(),
                 discarded -> {
+                  checker.checkKeys(result);
                   checker.checkDiscarded(history.subList(position, history.size()), discarded);
                   // A delayed attempt must not reset a later failure.
                   operator.submitCommand(
