@@ -69,6 +69,8 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Hosts as failure domains](failure-domains.md)
 - [Load estimates in the map](recorded-load.md)
 - [Fitness to lead](fitness.md)
+- [Leadership in proportion to capacity](capacity.md)
+- [A node's fixed cost](fixed-cost.md)
 
 ## Time
 
