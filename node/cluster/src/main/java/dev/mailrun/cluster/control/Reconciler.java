@@ -3,7 +3,6 @@ package dev.mailrun.cluster.control;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ControlMessage;
 import dev.mailrun.cluster.wire.RemovalConfirmation;
-import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
@@ -51,15 +50,11 @@ final class Reconciler {
   }
 
   private void advanceMove(ReplicaStatus leader, PartitionInfo group) {
-    long servingNodeCount =
-        context.getTopology().getMap().getNodesList().stream()
-            .filter(node -> node.getState() == NodeState.NODE_STATE_ACTIVE)
-            .count();
     Reconfiguration.chooseNext(
             leader,
             context.getNodeId(),
             Topology.getDesiredNodeIds(group),
-            servingNodeCount,
+            context.getTopology().getActiveNodeCount(),
             context.getTopology().getMap().getStateMachineVersion()
                 >= PlacementEdits.MIN_STATE_MACHINE_VERSION)
         .ifPresent(step -> executeStep(group.getId(), step));

@@ -9,6 +9,7 @@ import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.ReplicaStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Builds this node's report. */
@@ -17,11 +18,21 @@ final class ReportCollector {
 
   private final ControlContext context;
   private Map<Integer, CommandCount> countsByGroupId = new HashMap<>();
+  private List<PartitionInfo> ownGroups = List.of();
   private long freeDiskBytes;
   private boolean measuringDisk;
 
   ReportCollector(ControlContext context) {
     this.context = context;
+    findOwnGroups(context.getTopology());
+    context.history().addListener(this::findOwnGroups);
+  }
+
+  private void findOwnGroups(Topology topology) {
+    ownGroups =
+        topology.listGroups().stream()
+            .filter(group -> group.getReplicaNodeIdsList().contains(context.getNodeId()))
+            .toList();
   }
 
   NodeReport collectReport() {
@@ -52,8 +63,8 @@ final class ReportCollector {
       }
     }
     countsByGroupId = counts;
-    for (PartitionInfo group : context.getTopology().listGroups()) {
-      if (group.getReplicaNodeIdsList().contains(context.getNodeId()) && isSuspect(group)) {
+    for (PartitionInfo group : ownGroups) {
+      if (isSuspect(group)) {
         report.addSuspectGroupIds(group.getId());
       }
     }

@@ -24,6 +24,7 @@ final class ReportRoute {
   private static final int RELAY_RETRY_TICKS = 10;
 
   private final ControlContext context;
+  private List<Integer> relays;
   private int failedRelayCount;
   private int controllerNodeId;
   private int probeCount;
@@ -35,6 +36,8 @@ final class ReportRoute {
 
   ReportRoute(ControlContext context) {
     this.context = context;
+    this.relays = listRelays(context.getTopology(), context.getNodeId());
+    context.history().addListener(topology -> relays = listRelays(topology, context.getNodeId()));
   }
 
   /** Returns whether a leading controller has received this node's recent reports. */
@@ -57,7 +60,6 @@ final class ReportRoute {
 
   /** Returns the relay to report through, or 0 to report to {@link #chooseController}. */
   int chooseRelay() {
-    List<Integer> relays = listRelays(context.getTopology(), context.getNodeId());
     return failedRelayCount < relays.size() ? relays.get(failedRelayCount) : 0;
   }
 

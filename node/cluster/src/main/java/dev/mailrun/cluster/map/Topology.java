@@ -26,11 +26,16 @@ public final class Topology {
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
   private final Map<Integer, PartitionInfo> groupsById = new HashMap<>();
   private final List<PartitionInfo> groups = new ArrayList<>();
+  private final long activeNodeCount;
   private int lastPartitionId;
 
   public Topology(ClusterMap map) {
     this.map = map;
     map.getNodesList().forEach(node -> nodesById.put(node.getId(), node));
+    activeNodeCount =
+        map.getNodesList().stream()
+            .filter(node -> node.getState() == NodeState.NODE_STATE_ACTIVE)
+            .count();
     groups.add(
         PartitionInfo.newBuilder()
             .setId(CONTROLLER_GROUP_ID)
@@ -89,6 +94,11 @@ public final class Topology {
     return map.getNodesList().stream()
         .filter(other -> other.getId() > node.getId())
         .anyMatch(other -> other.getPeerAddress().equals(node.getPeerAddress()));
+  }
+
+  /** Returns the number of nodes that are neither dead nor draining. */
+  public long getActiveNodeCount() {
+    return activeNodeCount;
   }
 
   public boolean isAlive(int nodeId) {

@@ -44,6 +44,8 @@ public final class DiskMarkExchange {
 
   private Map<Integer, SyncMark> unsignedMarks = Map.of();
   private List<DiskMark> marks = List.of();
+  private final Map<Integer, Long> forkTokensByNodeId = new HashMap<>();
+  private long indexedMapVersion;
   private long renewalCount;
   private long publishedRenewalCount;
   private long budgetSpentUntilNanos;
@@ -145,14 +147,19 @@ public final class DiskMarkExchange {
             mark.getPosition());
   }
 
+  /** Marks are renewed hundreds of times a second, so this reads each map's nodes only once. */
   private Map<Integer, Long> indexForkTokens() {
-    Map<Integer, Long> tokens = new HashMap<>();
-    for (NodeInfo node : getMap().getNodesList()) {
-      if (node.getForkToken() != 0) {
-        tokens.put(node.getId(), node.getForkToken());
+    ClusterMap map = getMap();
+    if (map.getVersion() != indexedMapVersion) {
+      indexedMapVersion = map.getVersion();
+      forkTokensByNodeId.clear();
+      for (NodeInfo node : map.getNodesList()) {
+        if (node.getForkToken() != 0) {
+          forkTokensByNodeId.put(node.getId(), node.getForkToken());
+        }
       }
     }
-    return tokens;
+    return forkTokensByNodeId;
   }
 
   private NodeSigner createSigner() {
