@@ -83,6 +83,9 @@ public final class Queries {
   }
 
   public static int computeSlot(Query query) {
+    if (query.hasReadChanges()) {
+      return query.getReadChanges().getSlot();
+    }
     ListCursor cursor = findCursor(query);
     return cursor == null ? Slots.computeSlot(query.getRunId()) : cursor.getSlot();
   }

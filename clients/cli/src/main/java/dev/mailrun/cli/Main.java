@@ -3,6 +3,7 @@ package dev.mailrun.cli;
 import dev.mailrun.bench.BenchCommand;
 import dev.mailrun.cli.client.BackupCommand;
 import dev.mailrun.cli.client.BackupsCommand;
+import dev.mailrun.cli.client.ChangesCommand;
 import dev.mailrun.cli.client.ClusterCommand;
 import dev.mailrun.cli.client.CountCommand;
 import dev.mailrun.cli.client.DeadLettersCommand;
@@ -80,6 +81,7 @@ public final class Main {
           new Subcommand("versions", VersionsCommand.class),
           new Subcommand("list", ListCommand.class),
           new Subcommand("count", CountCommand.class),
+          new Subcommand("changes", ChangesCommand.class),
           new Subcommand("dead-letters", DeadLettersCommand.class),
           new Subcommand("cluster", ClusterCommand.class),
           new Subcommand("backup", BackupCommand.class),

@@ -387,6 +387,7 @@ class OperatorInterfaceTest {
             "/v1/run-count?label=a:b&waitingFor=c",
             "/v1/workflows",
             "/v1/dead-letters",
+            "/v1/changes",
             "/v1/cluster",
             "/health/ready",
             "/health/live",

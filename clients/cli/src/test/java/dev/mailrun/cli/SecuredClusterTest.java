@@ -125,6 +125,19 @@ class SecuredClusterTest {
       assertThat(http.post("/v1/events", batch).summary()).isEqualTo("401 unauthenticated");
       JsonNode results = http.post("/v1/events?token=" + readToken("send"), batch).json();
       assertThat(results.at("/results/0/sequence").asInt()).isEqualTo(51);
+
+      var admin = new TestHttp(client, "https://127.0.0.1:" + port, readToken("admin"));
+      assertThat(admin.post("/v1/runs/gateway/timeouts/hold", "").status()).isEqualTo(200);
+      assertThat(run("admin", "timeouts", "release", "gateway").exitCode()).isZero();
+      try (MailrunClient sdk = createClient(readToken("admin"))) {
+        sdk.cancel("gateway", "");
+      }
+      assertThat(admin.get("/v1/changes?types=operation").json().path("changes"))
+          .filteredOn(change -> change.path("runId").asText().equals("gateway"))
+          .extracting(
+              change -> change.path("action").asText() + " by " + change.path("tokenName").asText())
+          .containsExactly(
+              "hold_timeouts by admin", "release_timeouts by admin", "cancel by admin");
     } finally {
       gateway.destroy();
     }

@@ -100,7 +100,7 @@ final class Commands {
     }
   }
 
-  private static RuntimeException createException(ResultCode code, String message) {
+  static RuntimeException createException(ResultCode code, String message) {
     return code == ResultCode.RESULT_CODE_UNKNOWN
         ? new OutcomeUnknownException(message, null)
         : new RequestRefusedException(ErrorCode.fromProto(code), message);

@@ -27,6 +27,8 @@ public enum ErrorCode {
   /** No leader could be reached before the request timeout. */
   UNAVAILABLE,
   DISK_FULL,
+  /** Changes after the cursor of {@link MailrunClient#readChanges} may be missing. */
+  CURSOR_EXPIRED,
   /** The key has neither a holder nor a subscriber. */
   KEY_NOT_FOUND,
   /** The run cannot be reset, or not without {@link ResetOptions#withForce}. See the message. */

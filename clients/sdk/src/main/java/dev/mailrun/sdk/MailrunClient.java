@@ -441,6 +441,18 @@ public final class MailrunClient implements AutoCloseable {
     return reader.listDeadLetters();
   }
 
+  /**
+   * Reads the next page of the change feed. A reader that passes each page's cursor to the next
+   * call gets every change once, and each run's changes in order.
+   *
+   * @param cursor that of an earlier page of the same shard, or null to start at the oldest change
+   * @throws RequestRefusedException with {@link ErrorCode#CURSOR_EXPIRED} if changes may be missing
+   */
+  public ChangePage readChanges(@Nullable String cursor, ChangeOptions options)
+      throws InterruptedException {
+    return new ChangeReader(session, timeoutNanos).readPage(cursor, options);
+  }
+
   /** Ends open reads, waits for the answers to all other requests, and closes the connections. */
   @Override
   public void close() {

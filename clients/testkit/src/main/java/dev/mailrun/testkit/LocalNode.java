@@ -94,6 +94,11 @@ final class LocalNode implements RequestSession {
   }
 
   @Override
+  public boolean hasManualClock() {
+    return true;
+  }
+
+  @Override
   public void close() {}
 
   RunHistory readHistory(String runId) {

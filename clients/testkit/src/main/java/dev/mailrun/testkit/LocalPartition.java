@@ -16,6 +16,7 @@ import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.ChangeSlice;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
@@ -26,6 +27,7 @@ import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ReadChanges;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SlotRange;
@@ -113,11 +115,26 @@ final class LocalPartition {
   }
 
   QueryResult query(Query query) {
+    if (query.hasReadChanges()) {
+      return readChanges(query.getReadChanges());
+    }
     if (!Queries.isListing(query)) {
       return callPinned(query.getRunId(), run -> engine.query(run, query));
     }
     return QueryHandlers.listPage(
         storeChanges(), SlotRange.ALL, ListRunsHandler.addTime(query, time), engine.getContext());
+  }
+
+  private QueryResult readChanges(ReadChanges read) {
+    beginBatch();
+    ChangeSlice.Builder slice =
+        read.hasRange()
+            ? engine.createFeedScan(read.getRange()).readSlice(store)
+            : ChangeSlice.newBuilder();
+    return QueryResult.newBuilder()
+        .setCode(RESULT_CODE_OK)
+        .setChangeSlice(slice.setStatus(engine.getFeedStatus()))
+        .build();
   }
 
   /** Makes a checkpoint, and returns the store. */

@@ -86,6 +86,7 @@ public final class CommandHandlers {
       check(
           command.getSenderSlot() >= 0 && command.getSenderSlot() < Slots.COUNT,
           "senderSlot is not a slot");
+      Checks.checkText("The name of the token", command.getTokenName(), Limits.MAX_NAME_BYTES);
       getHandler(command).validateCommand(command);
       checkSize(
           "The command",

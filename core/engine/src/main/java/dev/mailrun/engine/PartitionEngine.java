@@ -14,6 +14,7 @@ import dev.mailrun.engine.command.RunActivity;
 import dev.mailrun.engine.context.EarlierLogRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.context.RunUpgrader;
+import dev.mailrun.engine.feed.FeedScan;
 import dev.mailrun.engine.index.IndexEntries;
 import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.item.InlineLimits;
@@ -33,9 +34,11 @@ import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.task.Tasks;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.engine.wait.TimeoutHolds;
+import dev.mailrun.protocol.ChangeRange;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.FeedStatus;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -152,6 +155,21 @@ public final class PartitionEngine {
   /** Returns the context of the last entry, for reads of the store off the engine's thread. */
   public LogContext getContext() {
     return state.getContext();
+  }
+
+  /** Returns the last {@code CommandBatch.recovery_id} in the log. */
+  public long getRecoveryId() {
+    return state.getChanges().getRecoveryId();
+  }
+
+  /** Describes the change feed after the last entry, which must have state machine version 4. */
+  public FeedStatus getFeedStatus() {
+    return state.getChanges().getStatus(state.getContext(), state.getRestore().hasBegun());
+  }
+
+  /** Prepares a read of the changes so far. */
+  public FeedScan createFeedScan(ChangeRange range) {
+    return state.getChanges().createScan(range, state.getContext());
   }
 
   /** Returns the exporter for the rows that are stored now. */
@@ -385,7 +403,7 @@ public final class PartitionEngine {
 
   /** Returns the approximate heap that changes since the last {@link #drainWrites} occupy. */
   public long getDirtyBytes() {
-    return cache.getDirtyBytes();
+    return cache.getDirtyBytes() + state.getChanges().getDirtyBytes();
   }
 
   /** Adds all changes since the last call to {@code batch}, and returns the metadata to store. */
@@ -394,6 +412,7 @@ public final class PartitionEngine {
       batch.allowCompression();
     }
     cache.drainWrites(batch);
+    state.getChanges().drainWrites(batch);
     state.getArchive().drainWrites(batch);
     return state.createMetadata().build().toByteString();
   }
@@ -401,6 +420,7 @@ public final class PartitionEngine {
   /** Reports that the batch of the last {@link #drainWrites} is visible in the store. */
   public void onWritesStored() {
     cache.onWritesStored();
+    state.getChanges().onWritesStored();
   }
 
   /** Calls {@code action} for every due index entry that a scan of the store could miss. */

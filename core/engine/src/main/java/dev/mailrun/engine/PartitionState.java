@@ -8,6 +8,7 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandTarget;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
+import dev.mailrun.engine.feed.ChangeLog;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.engine.keyscheme.KeySchemes;
@@ -45,6 +46,7 @@ final class PartitionState implements CommandTarget {
   private final RunCache cache;
   private final Migration migration;
   private final ArchiveLedger archive;
+  private final ChangeLog changes;
   private Restore restore;
   private BuildLedger builds;
   private LogContext context;
@@ -62,6 +64,7 @@ final class PartitionState implements CommandTarget {
       stored = stored.toBuilder().setPolicy(INITIAL_POLICY).build();
     }
     archive = new ArchiveLedger(slots, stored);
+    changes = new ChangeLog(slots, archive, stored);
     builds = migration.openBuilds(stored);
     openParts(stored, migration.openClock(stored));
   }
@@ -110,6 +113,9 @@ final class PartitionState implements CommandTarget {
       switchVersion(batch, policy);
     }
     restore.recordPolicy(policy);
+    if (context.rules().recordsChanges()) {
+      changes.beginEntry(batch, Policies.getForkCount(policy), context);
+    }
     builds.recordEntry(batch, context.clock().getIndexTime(), restore.isInProgress());
     if (startedRunCount == 0 && !restore.hasBegun() && context.rules().tracksSweep()) {
       sweptEndSlot = Slots.COUNT;
@@ -152,6 +158,7 @@ final class PartitionState implements CommandTarget {
     context.deliveries().writeTo(metadata);
     context.upgrader().writeTo(metadata);
     archive.writeTo(metadata);
+    changes.writeTo(metadata);
     restore.writeTo(metadata);
     builds.writeTo(metadata);
     return metadata;
@@ -182,6 +189,10 @@ final class PartitionState implements CommandTarget {
 
   ArchiveLedger getArchive() {
     return archive;
+  }
+
+  ChangeLog getChanges() {
+    return changes;
   }
 
   BuildLedger getBuilds() {
@@ -223,10 +234,20 @@ final class PartitionState implements CommandTarget {
     Sealer.sealAfterChange(run, context);
     Retention.updateSchedule(run, context);
     context.upgrader().upgradeRecord(run.record);
+    if (context.rules().recordsChanges()) {
+      changes.recordTransitions(run, handle.getIndexEntries(), context);
+    }
     if (run.isClosed() && run.hasOnlyRecordKey() && Archiver.isDue(run, context)) {
       archiveRun(handle, run);
     } else {
       handle.update(run);
+    }
+  }
+
+  @Override
+  public void recordOperation(Run run, String action, String tokenName) {
+    if (context.rules().recordsChanges()) {
+      changes.recordOperation(run, action, tokenName, context);
     }
   }
 

@@ -21,6 +21,7 @@ import dev.mailrun.engine.query.ListEventsHandler;
 import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.engine.query.ListingHandler;
 import dev.mailrun.engine.query.QueryHandler;
+import dev.mailrun.engine.query.ReadChangesHandler;
 import dev.mailrun.engine.query.ReadHistoryHandler;
 import dev.mailrun.engine.query.ReadKeyReferencesHandler;
 import dev.mailrun.engine.query.RunQueryHandler;
@@ -54,6 +55,7 @@ public final class QueryHandlers {
       case FIND_KEY_ROUTES -> new FindKeyRoutesHandler();
       case DESCRIBE_KEY -> new DescribeKeyHandler();
       case ACQUIRE_PERMITS -> new AcquirePermitsHandler();
+      case READ_CHANGES -> new ReadChangesHandler();
       case KIND_NOT_SET -> null;
     };
   }
@@ -72,7 +74,8 @@ public final class QueryHandlers {
 
   /** Returns whether a cluster at state machine {@code version} answers {@code query}. */
   public static boolean isSupported(Query query, int version) {
-    return version > Limits.MIN_SUPPORTED_VERSION || !query.hasSearchRuns();
+    return version > Limits.MIN_SUPPORTED_VERSION
+        || !(query.hasSearchRuns() || query.hasReadChanges());
   }
 
   /** Returns the refusal of {@code query}, or null if it is valid. */

@@ -2,6 +2,7 @@ package dev.mailrun.replication;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.raft.RaftNode;
 import java.util.List;
 
 /** The local member of one Raft group, as its state machine sees it. Confined to the loop. */
@@ -12,6 +13,11 @@ public interface Replica {
   SlotRange getSlots();
 
   long getTerm();
+
+  /** Returns the number of forced recoveries of this group. The upper half of a split has none. */
+  default long getRecoveryEpoch() {
+    return getTerm() >> RaftNode.FORCED_TERM_BITS;
+  }
 
   /** Returns the node that leads the group or is being elected, or 0 if it is unknown. */
   int getLeaderNodeId();

@@ -158,6 +158,7 @@ final class CopyScenarios {
     if (!result.getRun().hasOpenWait()) {
       throw new Violation("fork", "the fork has lost a run, or fired its timeout: " + result);
     }
+    FeedScenario.checkFork(simulation, fork.getFirst());
 
     // The next drill has the same name and addresses, and nodes of this one are still running.
     simulation.scheduler.runFor(Duration.ofSeconds(3));

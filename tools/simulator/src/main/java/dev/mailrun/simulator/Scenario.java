@@ -91,6 +91,12 @@ enum Scenario {
   BACKED_UP_GAPS(ContinuousBackupScenario.wrapDataLoss(RandomScenarios::runMixed)),
   BACKED_UP_RECOVERY(
       ContinuousBackupScenario.wrapDataLoss(LostMajorityScenario::run), ClusterShape::drawMedium),
+  FEED_MOVES(FeedScenario.wrap(RandomScenarios::runReconfiguration)),
+  FEED_REFILL(FeedScenario.wrap(RefillScenario::run), RefillScenario::drawShape),
+  FEED_RESETS(FeedScenario.wrap(ResetScenario::run)),
+  FEED_CORRECTION(FeedScenario.wrap(ClockScenarios::runCorrectedClocks)),
+  FEED_RECOVERY(FeedScenario.wrapRecovery(LostMajorityScenario::run), ClusterShape::drawMedium),
+  FEED_EXPIRY(FeedScenario::runUntilExpiry, RetentionScenario::drawShape),
   RESTORED_VERSIONS(RestoredVersionScenario::run),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
   FORMAT_SWEEP(simulation -> FormatSweepScenario.run(simulation, 1)),
@@ -137,6 +143,7 @@ enum Scenario {
                           !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
                   .filter(scenario -> scenario != RESETS)
+                  .filter(scenario -> !EnumSet.range(FEED_MOVES, FEED_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != ZONE_RETURN && scenario != ZONE_OVERLOAD)
                   .filter(
                       scenario ->

@@ -55,6 +55,9 @@ class SimulationTest {
         .forEach(scenario -> runSeeds(_ -> scenario, 4));
     EnumSet.range(Scenario.REGION_LOSS, Scenario.RESIZE_WITH_REGION_LOSS)
         .forEach(scenario -> runSeeds(_ -> scenario, 4));
+    EnumSet.range(Scenario.FEED_MOVES, Scenario.FEED_EXPIRY)
+        .forEach(scenario -> runSeeds(_ -> scenario, scenario == Scenario.FEED_REFILL ? 2 : 6));
+    assertThat(runSeeds(_ -> Scenario.FEED_RECOVERY, 2)).containsKey("feed.recovered");
     runSeeds(_ -> Scenario.PARTIAL_REPAIR, 13);
     runSeeds(_ -> Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 24);
 

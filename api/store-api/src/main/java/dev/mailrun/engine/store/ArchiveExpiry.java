@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * Deletes the {@link ArchiveRows} of {@code slots} whose time is at most the horizon of their
  * table. No later put has such a time, unless the slots are deleted first.
  *
- * @param historyHorizon that of ARCHIVED_HISTORIES
+ * @param historyHorizon that of ARCHIVED_HISTORIES and ARCHIVED_CHANGES
  * @param runHorizon that of the other tables
  */
 public record ArchiveExpiry(SlotRange slots, long runHorizon, long historyHorizon) {
@@ -29,6 +29,6 @@ public record ArchiveExpiry(SlotRange slots, long runHorizon, long historyHorizo
   }
 
   public long getHorizon(Table table) {
-    return table == Table.ARCHIVED_HISTORIES ? historyHorizon : runHorizon;
+    return ArchiveRows.expiresWithHistories(table) ? historyHorizon : runHorizon;
   }
 }

@@ -19,6 +19,7 @@ public final class ArchiveRows {
           Table.ARCHIVED_HISTORIES,
           Table.ARCHIVED_COMPLETIONS,
           Table.ARCHIVED_FAILURES,
+          Table.ARCHIVED_CHANGES,
           Table.ARCHIVED_LABELS);
 
   public static final int HEADER_BYTES = 1 + Long.BYTES;
@@ -39,10 +40,23 @@ public final class ArchiveRows {
           ARCHIVED_HISTORIES,
           ARCHIVED_COMPLETIONS,
           ARCHIVED_FAILURES,
+          ARCHIVED_CHANGES,
           ARCHIVED_LABELS ->
           true;
       default -> false;
     };
+  }
+
+  /** Returns whether the rows of {@code table} have the history retention, and not that of runs. */
+  public static boolean expiresWithHistories(Table table) {
+    return table == Table.ARCHIVED_HISTORIES || table == Table.ARCHIVED_CHANGES;
+  }
+
+  /**
+   * Returns whether {@code table} is looked up by whole keys, and not by a prefix like an index.
+   */
+  public static boolean hasWholeKeyLookups(Table table) {
+    return table == Table.ARCHIVED_RUNS || expiresWithHistories(table);
   }
 
   /** Returns the value of a run in RUNS or else in ARCHIVED_RUNS. {@link #hasBody} tells which. */
@@ -90,7 +104,7 @@ public final class ArchiveRows {
    * workflow after the slot and the status.
    */
   public static int getLookupLength(Table table, byte[] key) {
-    if (table == Table.ARCHIVED_RUNS || table == Table.ARCHIVED_HISTORIES) {
+    if (hasWholeKeyLookups(table)) {
       return key.length;
     }
     int textOffset = 2 * Short.BYTES + (table == Table.ARCHIVED_LABELS ? 0 : 1);

@@ -34,6 +34,8 @@ public enum Table {
    * Those of the failed and cancelled ones, which a listing so finds without reading the others.
    */
   ARCHIVED_FAILURES(15),
+  /** The change feed, by the first slot of the recording partition. It expires with histories. */
+  ARCHIVED_CHANGES(23),
   /** The LABELS keys of archived runs. */
   ARCHIVED_LABELS(27),
   /** Has no rows. Each put is an {@link ArchiveExpiry}. */

@@ -44,7 +44,7 @@ abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    PrintWriter output = spec.commandLine().getOut();
+    PrintWriter output = getOutput();
     try (var client = new ApiClient(urls, access.readToken(), access.getCaFile())) {
       JsonNode answer = execute(client);
       if (isJsonOutput()) {
@@ -52,8 +52,7 @@ abstract class ClientCommand implements Callable<Integer> {
       } else {
         printText(answer, output);
       }
-      // Both layers suppress their exceptions.
-      if (output.checkError() || System.out.checkError()) {
+      if (hasOutputFailed()) {
         printNotice("mailrun: The request succeeded, but its output could not be written");
         printRetryNotice();
         return client.hasSentChange() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.FAILED;
@@ -67,6 +66,15 @@ abstract class ClientCommand implements Callable<Integer> {
     } finally {
       output.flush();
     }
+  }
+
+  final PrintWriter getOutput() {
+    return spec.commandLine().getOut();
+  }
+
+  /** Flushes the output. Both of its layers suppress their exceptions. */
+  final boolean hasOutputFailed() {
+    return getOutput().checkError() || System.out.checkError();
   }
 
   /** Says how to repeat the command without repeating its effect, if that needs an option. */

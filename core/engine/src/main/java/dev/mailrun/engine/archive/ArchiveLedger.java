@@ -86,7 +86,7 @@ public final class ArchiveLedger {
   /** Expires what has passed its retention at the entry of {@code clock}. */
   public void advanceHorizons(
       PartitionClock clock, PartitionPolicy policy, DeliveryRules deliveries) {
-    if (!state.hasRuns()) {
+    if (!state.hasRuns() && !state.hasHistories()) {
       return;
     }
     advanceHorizon(state.getRunsBuilder(), clock, policy.getRunRetentionMs());
@@ -135,7 +135,7 @@ public final class ArchiveLedger {
         state.getMaxTimeExcessMs());
   }
 
-  private static long getHistoryRetentionMillis(PartitionPolicy policy) {
+  public static long getHistoryRetentionMillis(PartitionPolicy policy) {
     return Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs());
   }
 

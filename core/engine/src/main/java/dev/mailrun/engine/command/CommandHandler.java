@@ -30,6 +30,11 @@ public interface CommandHandler {
     return false;
   }
 
+  /** Returns the change feed's name for an operator's {@code command}, and null for any other. */
+  default @Nullable String findOperatorAction(Command command) {
+    return null;
+  }
+
   /** Returns whether a full disk refuses {@code command}. */
   default boolean addsData(Command command) {
     return false;

@@ -25,6 +25,9 @@ public interface CommandTarget {
    */
   void storeRun(RunHandle handle, Run run);
 
+  /** Adds an operator's {@code action} to the change feed, before the changed run is stored. */
+  void recordOperation(Run run, String action, String tokenName);
+
   /** Moves a run for which that is due to the archive. It may read the run's items. */
   void archiveRun(RunHandle handle, Run run);
 

@@ -3,6 +3,7 @@ package dev.mailrun.engine.command;
 import dev.mailrun.engine.archive.ArchivedRun;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
@@ -24,17 +25,31 @@ public abstract class RunCommandHandler implements CommandHandler {
     LogContext context = partition.getContext();
     if (run.isArchived()) {
       ArchivedRun archived = ArchivedRun.open(run, context);
-      Outcome outcome = applyToRun(archived.run, command, context);
+      Outcome outcome = applyAndRecord(partition, archived.run, command);
       if (context.deliveries().recordAnswer(archived.run, command) || outcome.changedRun()) {
         partition.storeRun(handle, archived.makeMutable());
       }
       return outcome;
     }
     boolean isPrepared = partition.prepareRun(run);
-    Outcome outcome = applyToRun(run, command, context);
+    Outcome outcome = applyAndRecord(partition, run, command);
     boolean isAnswerRecorded = context.deliveries().recordAnswer(run, command);
     if (outcome.changedRun() || isPrepared || isAnswerRecorded) {
       partition.storeRun(handle, run);
+    }
+    return outcome;
+  }
+
+  /** A repeated attempt leaves the record as it is, so each operation enters the feed once. */
+  private Outcome applyAndRecord(CommandTarget partition, Run run, Command command) {
+    String action = findOperatorAction(command);
+    if (action == null) {
+      return applyToRun(run, command, partition.getContext());
+    }
+    RunRecord previous = run.record.build();
+    Outcome outcome = applyToRun(run, command, partition.getContext());
+    if (outcome.changedRun() && !run.record.build().equals(previous)) {
+      partition.recordOperation(run, action, command.getTokenName());
     }
     return outcome;
   }

@@ -205,6 +205,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether the partition has a change feed. */
+  default boolean recordsChanges() {
+    return true;
+  }
+
   /** Returns whether a partition without runs counts as swept. */
   default boolean tracksSweep() {
     return true;

@@ -15,6 +15,11 @@ public final class AcknowledgeHandler extends RunCommandHandler {
   }
 
   @Override
+  public String findOperatorAction(Command command) {
+    return "acknowledge_dead_letter";
+  }
+
+  @Override
   public void validateCommand(Command command) {}
 
   @Override

@@ -25,6 +25,11 @@ public final class ResendHandler extends RunCommandHandler {
   }
 
   @Override
+  public String findOperatorAction(Command command) {
+    return "resend_dead_letter";
+  }
+
+  @Override
   public void validateCommand(Command command) {
     ResendDeadLetter resend = command.getResendDeadLetter();
     checkName("The target's runId", resend.getTargetRunId());

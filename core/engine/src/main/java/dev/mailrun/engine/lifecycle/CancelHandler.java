@@ -11,12 +11,18 @@ import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
+import org.jspecify.annotations.Nullable;
 
 /** Requests the cancellation of a run. */
 public final class CancelHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
     return command.getCancel().hasParent() ? Permission.NODE : Permission.ADMIN;
+  }
+
+  @Override
+  public @Nullable String findOperatorAction(Command command) {
+    return command.getCancel().hasParent() ? null : "cancel";
   }
 
   @Override

@@ -23,6 +23,11 @@ public final class TerminateHandler extends RunCommandHandler {
   }
 
   @Override
+  public @Nullable String findOperatorAction(Command command) {
+    return command.getTerminate().hasParent() ? null : "terminate";
+  }
+
+  @Override
   public void validateCommand(Command command) {
     checkReason(command.getTerminate().getReason());
   }

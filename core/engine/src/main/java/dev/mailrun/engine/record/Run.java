@@ -38,9 +38,13 @@ public final class Run {
   /** The failed attempts of steps since the command began. It is not stored. */
   public int stepFailureCount;
 
+  /** The number of dead letters before the present command. */
+  public long storedDeadLetterCount;
+
   public Run(String runId, RunRecord.Builder record, RunItems items, InlineLimits limits) {
     this.runId = runId;
     this.record = record;
+    this.storedDeadLetterCount = record.getDeadLetterCount();
     this.limits = limits;
     this.items = items;
     this.payloads = new PayloadStore(record, items, limits);

@@ -7,6 +7,7 @@ import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.feed.ChangeLog;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.Command;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,11 @@ public final class ResetHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
     return Permission.ADMIN;
+  }
+
+  @Override
+  public String findOperatorAction(Command command) {
+    return ChangeLog.RESET_ACTION;
   }
 
   @Override
@@ -42,6 +48,6 @@ public final class ResetHandler extends RunCommandHandler {
 
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
-    return Resets.applyReset(run, command.getReset(), context);
+    return Resets.applyReset(run, command.getReset(), command.getTokenName(), context);
   }
 }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Resets {
   private Resets() {}
 
-  static Outcome applyReset(Run run, ResetRun request, LogContext context) {
+  static Outcome applyReset(Run run, ResetRun request, String tokenName, LogContext context) {
     boolean hasFinishedPending = isPendingResetDecided(run);
     finishPendingReset(run, context);
     CommandResult recorded = findRecordedAnswer(run, request.getRequestToken());
@@ -44,6 +44,7 @@ public final class Resets {
       if (request.getDryRun()) {
         return new Outcome(createSuccess(run, plan.getPosition()), hasFinishedPending);
       }
+      run.record.getResetBuilder().setTokenName(tokenName);
       beginReset(run, plan, request, context);
       return Outcome.changed(requireNonNull(findRecordedAnswer(run, request.getRequestToken())));
     } catch (Refusal refusal) {

@@ -26,6 +26,11 @@ public final class ResumeHandler extends RunCommandHandler {
   }
 
   @Override
+  public String findOperatorAction(Command command) {
+    return "resume";
+  }
+
+  @Override
   public void validateCommand(Command command) {}
 
   @Override

@@ -18,6 +18,11 @@ public final class TimeoutHoldHandler extends RunCommandHandler {
   }
 
   @Override
+  public String findOperatorAction(Command command) {
+    return command.getSetTimeoutHold().getHeld() ? "hold_timeouts" : "release_timeouts";
+  }
+
+  @Override
   public void validateCommand(Command command) {}
 
   @Override

@@ -187,6 +187,7 @@ class ArchiveTest extends EngineTestBase {
 
     assertThat(listUsedTables())
         .contains(Table.RUNS)
+        .filteredOn(table -> table != Table.ARCHIVED_CHANGES)
         .doesNotContainAnyElementsOf(ArchiveRows.TABLES);
     assertThat(run.readHistory()).isEqualTo(history);
     assertDuplicatesAreRecognized(run, 60);

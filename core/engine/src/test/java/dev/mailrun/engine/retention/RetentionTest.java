@@ -88,6 +88,14 @@ class RetentionTest extends EngineTestBase {
     run.acknowledge(1);
     partition.now += Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS;
     partition.runBackgroundWork();
+    // The acknowledgement is in the change feed.
+    assertThat(partition.store.dumpContents())
+        .singleElement()
+        .asString()
+        .startsWith("ARCHIVED_CHANGES");
+    partition.now += HISTORY_RETENTION;
+    partition.beginBatch();
+    partition.writeCheckpoint();
     assertThat(partition.store.dumpContents()).isEmpty();
   }
 

@@ -198,6 +198,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean recordsChanges() {
+    return version >= 4;
+  }
+
+  @Override
   public boolean tracksSweep() {
     return version >= 3;
   }

@@ -56,7 +56,7 @@ final class DigestStore implements KeyValueReader {
   /** No digest follows an expiry, which requires version 4. */
   private void expireArchivedRows(ByteBuffer expiry) {
     for (Table table : Table.values()) {
-      long horizon = expiry.getLong(table.name().equals("ARCHIVED_HISTORIES") ? 10 : 2);
+      long horizon = expiry.getLong(table.name().matches("ARCHIVED_(HISTORIES|CHANGES)") ? 10 : 2);
       if (isArchiveTable(table)) {
         getRows(table).values().removeIf(value -> ByteBuffer.wrap(value).getLong(1) <= horizon);
       }

@@ -11,4 +11,9 @@ public interface Authorizer {
 
   /** Returns no permissions for an unknown or empty token. */
   Set<Permission> getPermissions(String token);
+
+  /** Returns the name under which the change feed shows the operations of {@code token}, or "". */
+  default String getTokenName(String token) {
+    return "";
+  }
 }

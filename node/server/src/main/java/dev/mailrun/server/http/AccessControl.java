@@ -49,6 +49,9 @@ final class AccessControl {
       throw createDenial(
           "The token lacks the right '" + permission.name().toLowerCase(Locale.ROOT) + "'");
     }
+    if (permission != Permission.SEND) {
+      exchange.setTokenName(authorizer.getTokenName(readBearerToken(exchange)));
+    }
   }
 
   private Set<Permission> getPermissions(Exchange exchange) {
@@ -61,12 +64,17 @@ final class AccessControl {
       }
       return permissions;
     }
+    return authorizer.getPermissions(readBearerToken(exchange));
+  }
+
+  /** Returns "" if the request has none. */
+  private static String readBearerToken(Exchange exchange) {
     String header = exchange.getRawHeader(HttpHeaderNames.AUTHORIZATION);
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      return Set.of();
+      return "";
     }
-    return authorizer.getPermissions(header.substring(BEARER_PREFIX.length()).strip());
+    return header.substring(BEARER_PREFIX.length()).strip();
   }
 
   private void checkOrigin(Exchange exchange) {

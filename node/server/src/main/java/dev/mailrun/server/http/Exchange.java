@@ -29,6 +29,7 @@ public final class Exchange {
   private IntPredicate answerMemory = _ -> false;
   private Runnable cancellation = () -> {};
   private boolean answered;
+  private String tokenName = "";
 
   Exchange(Route route, RequestTarget target, HttpHeaders headers, Consumer<Response> responder) {
     this.route = route;
@@ -39,6 +40,15 @@ public final class Exchange {
 
   Route getRoute() {
     return route;
+  }
+
+  /** Returns the name of the caller's token. It is empty without credentials, and for a sender. */
+  String getTokenName() {
+    return tokenName;
+  }
+
+  void setTokenName(String name) {
+    tokenName = name;
   }
 
   /** Reserves memory for a part of the answer, until the answer is sent. */

@@ -9,6 +9,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.server.backup.BackupService;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.netty.Addresses;
 import dev.mailrun.transport.netty.NettyEventLoop;
@@ -38,7 +39,8 @@ public final class HttpApi {
   /** A loop that serves HTTP, and the client that is confined to it. */
   public record LoopClient(NettyEventLoop loop, ClusterClient client) {}
 
-  private record ClusterRunService(ClusterClient client, Duration timeout) implements RunService {
+  private record ClusterRunService(EventLoop loop, ClusterClient client, Duration timeout)
+      implements RunService {
     @Override
     public void submit(Command command, Consumer<CommandResult> callback) {
       client.submit(command, timeout.toNanos(), callback);
@@ -47,6 +49,11 @@ public final class HttpApi {
     @Override
     public void submitBatch(List<Command> sends, Consumer<List<CommandResult>> callback) {
       client.submitBatch(sends, timeout.toNanos(), callback);
+    }
+
+    @Override
+    public EventLoop getLoop() {
+      return loop;
     }
 
     @Override
@@ -80,7 +87,7 @@ public final class HttpApi {
     for (LoopClient server : environment.httpLoops()) {
       List<Route> routes =
           RouteTable.createRoutes(
-              new ClusterRunService(server.client(), settings.requestTimeout()),
+              new ClusterRunService(server.loop(), server.client(), settings.requestTimeout()),
               security.webhooks(),
               nodeRoutes.stream()
                   .map(route -> route.withHandlerOn(environment.nodeLoop(), server.loop()))
@@ -103,7 +110,7 @@ public final class HttpApi {
     HealthMetrics.registerProcessMeters(registry);
     List<Route> routes =
         RouteTable.createGatewayRoutes(
-            new ClusterRunService(client, settings.requestTimeout()),
+            new ClusterRunService(loop, client, settings.requestTimeout()),
             security.webhooks(),
             new MonitoringRoutes(
                     () ->

@@ -34,7 +34,10 @@ final class ListingQueries {
   }
 
   private QueryResult retainItems(QueryResult result) {
-    int itemCount = result.getRunsCount() + result.getDeadLettersCount();
+    int itemCount =
+        result.getRunsCount()
+            + result.getDeadLettersCount()
+            + result.getChangeSlice().getChangesCount();
     if (itemCount == 0) {
       return result;
     }

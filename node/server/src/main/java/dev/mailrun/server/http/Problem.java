@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
@@ -58,6 +59,7 @@ public final class Problem extends RuntimeException {
       case RESULT_CODE_DEAD_LETTER_RESOLVED ->
           new Problem(CONFLICT, "dead_letter_resolved", detail);
       case RESULT_CODE_RESET_REFUSED -> new Problem(CONFLICT, "reset_refused", detail);
+      case RESULT_CODE_CURSOR_EXPIRED -> new Problem(GONE, "cursor_expired", detail);
       case RESULT_CODE_FORCE_REQUIRED -> new Problem(CONFLICT, "force_required", detail);
       case RESULT_CODE_PAYLOAD_TOO_LARGE ->
           new Problem(REQUEST_ENTITY_TOO_LARGE, "payload_too_large", detail);

@@ -32,6 +32,7 @@ final class RouteTable {
             new KeyQueryRoutes(runs).getRoutes(),
             new RunListRoutes(runs).getRoutes(),
             new DeadLetterRoutes(runs).getRoutes(),
+            new ChangeRoutes(runs).getRoutes(),
             otherRoutes)
         .flatMap(List::stream)
         .toList();

@@ -55,7 +55,7 @@ final class RunActionRoutes {
             : exchange.parseJsonBody(action.fields().toArray(String[]::new));
     Command command = action.createCommand(exchange.getPathParameter("{runId}"), body);
     runs.submit(
-        command,
+        addTokenName(command, exchange),
         ResultCallbacks.onCommandSuccess(
             exchange,
             result ->
@@ -85,7 +85,7 @@ final class RunActionRoutes {
     for (int index = 0; index < commands.size(); index++) {
       int commandIndex = index;
       runs.submit(
-          commands.get(index),
+          addTokenName(commands.get(index), exchange),
           exchange.guard(
               result -> {
                 resultsByIndex.put(commandIndex, result);
@@ -94,6 +94,10 @@ final class RunActionRoutes {
                 }
               }));
     }
+  }
+
+  private static Command addTokenName(Command command, Exchange exchange) {
+    return command.toBuilder().setTokenName(exchange.getTokenName()).build();
   }
 
   private static Response describeResults(

@@ -72,6 +72,8 @@ final class RunCommandRoutes {
   }
 
   static Command.Builder createCommand(Exchange exchange) {
-    return Command.newBuilder().setRunId(exchange.getPathParameter("{runId}"));
+    return Command.newBuilder()
+        .setRunId(exchange.getPathParameter("{runId}"))
+        .setTokenName(exchange.getTokenName());
   }
 }

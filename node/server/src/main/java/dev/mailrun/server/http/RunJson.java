@@ -18,6 +18,7 @@ import dev.mailrun.protocol.StepLimit;
 import dev.mailrun.protocol.WaitEntry;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 
 /** The JSON form of runs and events. Each method writes fields into the current object. */
@@ -58,8 +59,12 @@ final class RunJson {
     writeStatus(json, "status", run.getStatus());
     json.writeNumberField("startedAt", run.getStartedAt());
     writeTime(json, "closedAt", run.getClosedAt() != 0, run.getClosedAt());
+    writeLabels(json, run.getLabelsList());
+  }
+
+  static void writeLabels(JsonGenerator json, List<String> labels) throws IOException {
     json.writeObjectFieldStart("labels");
-    for (String label : run.getLabelsList()) {
+    for (String label : labels) {
       json.writeStringField(LabelTexts.getName(label), LabelTexts.getValue(label));
     }
     json.writeEndObject();

@@ -4,6 +4,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.transport.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,6 +20,9 @@ public interface RunService {
 
   /** Returns whether {@link #submit} would now refuse a command for {@code runId} as OVERLOADED. */
   boolean isOverloaded(String runId);
+
+  /** Returns the caller's loop. */
+  EventLoop getLoop();
 
   /** Returns an action that ends the query early, with a retryable result. */
   Runnable query(Query query, Consumer<QueryResult> callback);

@@ -49,9 +49,14 @@ final class ArchiveExpiryService implements Leadership.Service {
     if (getDueTime(QUERY_INTERVAL_MILLIS) > leadership.getTime()) {
       action.run();
     } else {
-      waiters.add(action);
-      proposeEntry();
+      runAfterEntry(action);
     }
+  }
+
+  /** Runs {@code action} once another entry is applied, or an attempt at that has failed. */
+  void runAfterEntry(Runnable action) {
+    waiters.add(action);
+    proposeEntry();
   }
 
   private long getDueTime(long minIntervalMillis) {

@@ -14,6 +14,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.feed.FeedPositions;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.transport.Job;
 import java.util.ArrayDeque;
@@ -195,6 +196,15 @@ final class Proposer {
     return Policies.isOlder(policy, engine.getPolicy()) ? engine.getPolicy() : policy;
   }
 
+  /** Returns whether the group has been recovered by force since the last applied entry. */
+  boolean hasNewRecovery() {
+    return replica.getRecoveryEpoch() > 0 && computeRecoveryId() != engine.getRecoveryId();
+  }
+
+  private long computeRecoveryId() {
+    return (long) replica.getGroupId() << Integer.SIZE | replica.getRecoveryEpoch();
+  }
+
   /** Returns whether time has been corrected since the last applied entry. */
   boolean hasNewEpoch() {
     return context.time().getEpoch() > engine.getTimeEpoch();
@@ -266,6 +276,9 @@ final class Proposer {
         policy.getStateMachineVersion() >= 4 && context.time().isLagDisputed());
     if (hasNewEpoch()) {
       builder.setCorrectionEpoch(context.time().getEpoch());
+    }
+    if (hasNewRecovery() && policy.getStateMachineVersion() >= FeedPositions.FIRST_VERSION) {
+      builder.setRecoveryId(computeRecoveryId());
     }
     return builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
   }

@@ -95,6 +95,8 @@ public final class QueryExecution {
   private void beginRead() {
     if (!leadership.isActive()) {
       callback.accept(NOT_LEADER);
+    } else if (query.hasReadChanges()) {
+      continueWith(this::readChanges);
     } else if (Queries.isListing(query)) {
       leadership.getReader().afterCheckpoint(() -> continueWith(this::readListing));
     } else {
@@ -144,6 +146,14 @@ public final class QueryExecution {
             store -> QueryHandlers.listPage(store, slots, listing, logContext),
             // A former leader's slots may have been cleared during the scan.
             result -> continueWith(() -> callback.accept(result)));
+  }
+
+  private void readChanges() {
+    new FeedQuery(
+            leadership,
+            query.getReadChanges(),
+            result -> continueWith(() -> callback.accept(result)))
+        .execute();
   }
 
   private void readRun() {

@@ -58,6 +58,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private final DiskMarkExchange.@Nullable Subscriber diskMarks;
   private ClientHello clientHello = ClientHello.getDefaultInstance();
   private Set<Permission> permissions = Set.of();
+  private String tokenName = "";
   private @Nullable FrameOutput output;
   private long lastFrameNanos;
 
@@ -95,6 +96,10 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   AdmissionAccount getAdmissionAccount() {
     return admissionAccount;
+  }
+
+  String getTokenName() {
+    return tokenName;
   }
 
   Set<Permission> getPermissions() {
@@ -287,6 +292,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   private void authenticate(ClientHello hello) throws InvalidProtocolBufferException {
     permissions = service.getAuthorizer().getPermissions(hello.getAccessToken());
+    tokenName = service.getAuthorizer().getTokenName(hello.getAccessToken());
     ClusterMap map = service.getMap();
     if (permissions.isEmpty()) {
       reject(

@@ -17,6 +17,7 @@ import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.feed.FeedPositions;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
 import dev.mailrun.server.partition.Leadership;
@@ -173,7 +174,22 @@ public final class RequestHandler {
     }
 
     Command marked = session.hasEarlierCodec() ? CodecMarks.markCommand(command) : command;
-    return submitToLeader(session, leadership, marked, isInDoubt, callback);
+    return submitToLeader(session, leadership, setTokenName(session, marked), isInDoubt, callback);
+  }
+
+  /** Only a node may name another token than its own, which is that of its HTTP client. */
+  private Command setTokenName(ClientSession session, Command command) {
+    String name = "";
+    if (CommandHandlers.getHandler(command).findOperatorAction(command) != null
+        && context.policy().get().getStateMachineVersion() >= FeedPositions.FIRST_VERSION) {
+      name =
+          session.getPermissions().contains(Permission.NODE)
+              ? command.getTokenName()
+              : session.getTokenName();
+    }
+    return name.equals(command.getTokenName())
+        ? command
+        : command.toBuilder().setTokenName(name).build();
   }
 
   private @Nullable CommandResult submitToLeader(

@@ -35,6 +35,8 @@ public final class TokenTable implements Authorizer {
 
   private final Map<String, Set<Permission>> permissionsByHash = new HashMap<>();
 
+  private final Map<String, String> namesByHash = new HashMap<>();
+
   private TokenTable() {}
 
   static TokenTable load(Path file, String nodeToken) throws IOException {
@@ -48,6 +50,7 @@ public final class TokenTable implements Authorizer {
       if (!matcher.matches()) {
         throw entry.createError("expected NAME = sha256:HASH RIGHT,RIGHT");
       }
+      table.namesByHash.put(matcher.group(1), entry.name());
       try {
         table.permissionsByHash.put(
             matcher.group(1), expandPermissions(parsePermissions(matcher.group(2))));
@@ -62,6 +65,11 @@ public final class TokenTable implements Authorizer {
   @Override
   public Set<Permission> getPermissions(String token) {
     return permissionsByHash.getOrDefault(hashToken(token), Set.of());
+  }
+
+  @Override
+  public String getTokenName(String token) {
+    return namesByHash.getOrDefault(hashToken(token), "");
   }
 
   /** Parses a comma-separated list of the permissions that an operator can grant. */

@@ -70,6 +70,40 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/RunCount"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/changes:
+    get:
+      operationId: readChanges
+      summary: Read the next page of the change feed
+      x-right: read
+      parameters:
+        - name: cursor
+          in: query
+          description: From the previous page of the same shard. The default is the oldest change.
+          schema: {type: string}
+        - name: types
+          in: query
+          description: A list with commas of started, closed, parked, dead_letter and operation.
+          schema: {type: string}
+        - name: shard
+          in: query
+          description: INDEX/COUNT selects one part of the run IDs. INDEX counts from 0.
+          schema: {type: string, default: 0/1}
+        - name: waitMs
+          in: query
+          description: Waits up to this long for a first change.
+          schema: {type: integer, minimum: 0, maximum: 300000}
+      responses:
+        "200":
+          description: The changes after the cursor, each run's in their order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ChangePage"}
+        "410":
+          description: "`cursor_expired`: changes after the cursor may be missing."
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/workflows:
     get:
       operationId: countRunsByWorkflow
@@ -1527,6 +1561,29 @@ components:
       maxProperties: 16
       patternProperties: {"^[A-Za-z0-9._-]{1,64}$": {type: string}}
       additionalProperties: false
+    Change:
+      type: object
+      required: [type, runId, instanceId, workflow, status, labels, time]
+      properties:
+        type: {enum: [started, closed, parked, dead_letter, operation]}
+        runId: {type: string}
+        instanceId: {type: string}
+        workflow: {type: string}
+        status:
+          type: [string, "null"]
+          description: The run's status right after the change, or null for a key.
+        labels: {$ref: "#/components/schemas/Labels"}
+        time: {type: integer}
+        action: {type: string, description: What the operator did.}
+        tokenName: {type: [string, "null"], description: The name of the operator's token.}
+        deadLetterCount: {type: integer, description: The number of new dead letters.}
+    ChangePage:
+      type: object
+      required: [changes, cursor, hasMore]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        cursor: {type: string}
+        hasMore: {type: boolean, description: The reader has yet to catch up.}
     RunCount:
       type: object
       required: [count]

@@ -10,6 +10,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -80,6 +81,11 @@ final class HttpHarness implements RunService, AutoCloseable {
                     settings,
                     security,
                     registry));
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return loop;
   }
 
   InetSocketAddress getAddress() {

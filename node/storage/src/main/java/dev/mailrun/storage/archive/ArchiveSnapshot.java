@@ -148,8 +148,9 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
     @Override
     public boolean seekInPrefix(byte[] key, int prefixLength) {
       int lookupLength = ArchiveRows.getLookupLength(table, key);
-      boolean isWholeKey = table == Table.ARCHIVED_RUNS || table == Table.ARCHIVED_HISTORIES;
-      if (isWholeKey || lookupLength == 0 || prefixLength < lookupLength) {
+      if (ArchiveRows.hasWholeKeyLookups(table)
+          || lookupLength == 0
+          || prefixLength < lookupLength) {
         return Cursor.super.seekInPrefix(key, prefixLength);
       }
       checkOpen();

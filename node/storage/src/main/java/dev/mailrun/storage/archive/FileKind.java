@@ -1,5 +1,6 @@
 package dev.mailrun.storage.archive;
 
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Table;
 
 /** The two sets of files. They are separate because their rows have different retentions. */
@@ -22,6 +23,6 @@ enum FileKind {
   }
 
   static FileKind forTable(Table table) {
-    return table == Table.ARCHIVED_HISTORIES ? HISTORIES : RUNS;
+    return ArchiveRows.expiresWithHistories(table) ? HISTORIES : RUNS;
   }
 }

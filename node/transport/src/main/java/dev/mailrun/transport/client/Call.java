@@ -134,7 +134,7 @@ interface Call {
     }
 
     boolean retriesOverload() {
-      return query.getSearchRuns().getRetriesOverload();
+      return query.getSearchRuns().getRetriesOverload() || query.hasReadChanges();
     }
 
     @Override

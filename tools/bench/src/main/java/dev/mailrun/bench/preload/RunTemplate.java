@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -40,7 +41,7 @@ final class RunTemplate {
     SortedMapStore store = StoredRows.readRows(environment);
     int runKeyBytes = RunKeys.encodeRunKey(runId).length;
     boolean hasHistory = !store.getEntries(Table.ARCHIVED_HISTORIES).isEmpty();
-    for (Table table : Table.values()) {
+    for (Table table : EnumSet.complementOf(EnumSet.of(Table.ARCHIVED_CHANGES))) {
       store
           .getEntries(table)
           .forEach(

@@ -17,5 +17,10 @@ public interface RequestSession {
   /** Starts a request with a callback, and returns the value that the callback receives. */
   <T> T await(Consumer<Consumer<T>> request) throws InterruptedException;
 
+  /** Returns whether time passes only when the caller advances it, so that no wait can end. */
+  default boolean hasManualClock() {
+    return false;
+  }
+
   void close();
 }

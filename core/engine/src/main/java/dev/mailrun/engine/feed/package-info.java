@@ -1,0 +1,2 @@
+/** A partition's part of the change feed. */
+package dev.mailrun.engine.feed;
