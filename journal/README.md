@@ -17,6 +17,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Order of pipelined sends](ordered-sends.md)
 - [Sends between runs are bound to an instance](deliveries-by-instance.md)
 - [Keys](keys.md)
+- [Limits on steps](step-limits.md)
 - [Headers, interceptors and metrics by workflow](headers-and-interceptors.md)
 - [Labels and search](labels.md)
 - [Batches of children](child-batches.md)

@@ -1,0 +1,56 @@
+# Limits on steps
+
+Against a carrier that allows 50 calls a second, 2,000 bookings made 11,850 calls and booked 700 in two minutes, because all
+retries fired together. The target was 45 s and 2,200 calls, with no second above 1.2 times the rate plus one, under any fault and with a
+million waiting runs. Only the chosen design was built. The others were rejected by argument, and have no figures.
+
+## Where runs wait
+
+| Option | Verdict |
+|---|---|
+| The limit reserves a time, and the run sleeps until then | No queue at all. But cancelled runs waste their times, an outage of workers sends the oldest runs to the back, and it cannot limit concurrency |
+| A record like a [key's](keys.md), with a durable queue | Three more log entries for each attempt, all waiters in one partition, and grants that go on while no worker can use them |
+| **An index in each run's own partition** | Chosen. It derives from the record, so cancellations, splits and restores need no code. A leader asks only while a worker has a credit |
+
+The request is a field of the record and no history entry, so a limit can be added or removed without a version marker.
+`DueQueue` could not be reused, because it serves its oldest and newest entries alternately.
+
+## Why a permit cannot be used late
+
+Start times are one interval apart, and a step starts within 195 ms of its own. So the steps of any second have start times within 1.2 s.
+Cluster time could not enforce that, because a worker has only a lower bound of it. Each hop instead converts the expiry to the receiver's monotonic
+clock, from a request or frame that the receiver sent earlier. A delay can then only shorten the permit. The cost is that round trips above
+185 ms in total leave no time to start.
+
+The issuer logs nothing. It confirms its leadership after each decision, and a successor waits out the 250 ms that it may have issued ahead.
+For concurrency, the successor waits 5 s for the holders' renewals. A log entry for each permit would avoid that pause, but would still need leases for lost leaders.
+
+## What the checks found
+
+The scenarios found no violation of a limit. Each rule was then removed in turn:
+
+| Removed rule | Seeds that failed |
+|---|---|
+| A reclaimed task counts as holding its permits | 3 of 12 |
+| A new issuer waits for renewals | 2 of 12 |
+| The worker checks the expiry | None of 12. `limit-queue` got a pause shorter than a worker's lease, and then 6 of 6 failed |
+
+The first version of `limit-queue` began while the new cluster was still splitting. Then 9 of 28 seeds used only 81 to 90% of the rate over 5 s,
+and one started a run 41 ranks from its own, because each new leadership drops its permits. It now waits for the placement.
+Simulated threads deadlock on parallel attempts, so parallel limited steps are simulated only on a worker without threads.
+
+## Figures
+
+[`LimitLoad`](reproductions/LimitLoad.java) on `mailrun dev`: three nodes, two workers, the client and the mock shared three cores of a busy machine.
+Times begin before the first start, with cold workers.
+
+| Case | Result | Most starts in a second |
+|---|---|---|
+| 2,000 bookings, jitter alone | 1,538 booked in 45 s, with 9,569 calls | 998 |
+| With a rate limit of 50, three times | All in 44.3, 44.7 and 43.8 s, with 2,044, 2,045 and 2,056 calls | 54, 53, 55 |
+| 1,000 steps of 100 ms, 10 at a time | 12.0 s, 82 to 94 a second, never above 10 | |
+| 60,000 runs at 3,000 a second | 2,850 to 3,059 a second from the 11th second | 3,326 |
+| A million runs at 500 a second | 497 to 504 with 940,000 waiting. The issuer's node was killed: 306 and 457 in two seconds, then 500 | 549 |
+
+In the last two cases the starts saturated the cold processes, and the first 10 s used far less than the rate. A run joins the queue only when
+its first task reaches the step, and a backlog of tasks is not served in order. So single runs started up to 26,570 ranks from their index.
