@@ -98,7 +98,7 @@ final class ReportCollector {
             .setEndSlot(leader.slots().endSlot())
             .addAllInSyncNodeIds(Reconfiguration.listInSyncVoters(leader, context.getNodeId()))
             .setSizeBytes(leader.sizeBytes());
-    if (leader.learners().isEmpty() && !leader.changePending()) {
+    if (leader.learners().isEmpty() && !leader.changePending() && !leader.resizing()) {
       group.addAllStableVoterIds(leader.voters());
     }
     return group;

@@ -17,17 +17,15 @@ final class DelayLine {
 
   private final BlockingQueue<Segment> segments = new ArrayBlockingQueue<>(MAX_SEGMENTS);
   private final Socket destination;
-  private final Duration delay;
   private final Thread writer;
 
-  DelayLine(Socket destination, Duration delay) {
+  DelayLine(Socket destination) {
     this.destination = destination;
-    this.delay = delay;
     writer = Thread.startVirtualThread(this::writeSegments);
   }
 
   /** Copies the first {@code length} bytes, of which there must be at least one. */
-  void writeBytes(byte[] buffer, int length) throws IOException, InterruptedException {
+  void writeBytes(byte[] buffer, int length, Duration delay) throws IOException, InterruptedException {
     if (destination.isClosed()) {
       throw new IOException("The destination is closed");
     }

@@ -157,17 +157,16 @@ final class NetworkProxy implements Closeable {
       byte[] buffer = new byte[BUFFER_BYTES];
       try (destination) {
         int length = readWhenOpen(source, buffer, fromInitiator);
-        Duration delay = getLinkDelay.apply(initiator, acceptor);
-        if (delay.isZero()) {
-          for (; length >= 0; length = readWhenOpen(source, buffer, fromInitiator)) {
-            destination.getOutputStream().write(buffer, 0, length);
-          }
-          return;
+        // The initiator, and so the delay, may be unknown until a later read.
+        for (;
+            length >= 0 && getLinkDelay.apply(initiator, acceptor).isZero();
+            length = readWhenOpen(source, buffer, fromInitiator)) {
+          destination.getOutputStream().write(buffer, 0, length);
         }
-        var line = new DelayLine(destination, delay);
+        var line = new DelayLine(destination);
         try {
           for (; length >= 0; length = readWhenOpen(source, buffer, fromInitiator)) {
-            line.writeBytes(buffer, length);
+            line.writeBytes(buffer, length, getLinkDelay.apply(initiator, acceptor));
           }
         } finally {
           line.endStream();
