@@ -68,6 +68,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Forming a cluster, and a node's identity](cluster-formation.md)
 - [Placement and the controller](placement.md)
 - [Hosts as failure domains](failure-domains.md)
+- [Regions, and changing the replication factor](regions.md)
 - [Load estimates in the map](recorded-load.md)
 - [Fitness to lead](fitness.md)
 - [Leadership in proportion to capacity](capacity.md)

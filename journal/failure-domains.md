@@ -29,7 +29,7 @@ only some nodes have `--host-id`. A virtual machine or a sandbox with its own ke
 
 A node has a path of domains: zone, host, address. `SpreadRule` rates a replica by its excess in each, the outer level first.
 The cost is convex and the domains nest, so single improving moves reach the most even spread, and end. Balancing
-may not raise it. Initial placement, repair, balancing and the controller group all use it. A region is one more level with its limit.
+may not raise it. Initial placement, repair, balancing and the controller group all use it. A [region](regions.md) is one more level with its limit.
 
 Zones keep their limit of a minority, which lets unequal zones balance. Hosts have a limit of one, so five replicas on four hosts are 2+1+1+1.
 

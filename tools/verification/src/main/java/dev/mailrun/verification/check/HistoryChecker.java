@@ -44,8 +44,14 @@ public final class HistoryChecker {
    *     clocks of nodes
    * @param faults every fault that was injected, ordered by start
    * @param enforcesTimeLimits false to measure delays without judging them
+   * @param propagationDelay what the distance between regions can add to a send
    */
-  public record Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits) {}
+  public record Settings(
+      Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits, Duration propagationDelay) {
+    public Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits) {
+      this(clockTolerance, faults, enforcesTimeLimits, Duration.ZERO);
+    }
+  }
 
   HistoryChecker(Settings settings, WorkerFaults workerFaults) {
     this.workerFaults = workerFaults;
@@ -122,7 +128,7 @@ public final class HistoryChecker {
     checkP99(
         Promise.ZONE_RETURN,
         delays.getZoneReturnSends(),
-        ZONE_RETURN_SEND_P99_MILLIS,
+        ZONE_RETURN_SEND_P99_MILLIS + settings.propagationDelay().toMillis(),
         "send p99 while a zone returned");
   }
 

@@ -25,6 +25,9 @@ import java.util.stream.IntStream;
 
 /** Server processes on loopback, controlled only through signals, files and the HTTP API. */
 public final class LocalCluster implements AutoCloseable {
+  /** An HTTP send from east through a node in west, to a leader in central that commits in east. */
+  public static final Duration MAX_PROPAGATION_DELAY = Duration.ofMillis(60 + 70 + 20);
+
   private static final String HOST = "127.0.0.1";
   private static final String PROXIED_HOST = "127.0.0.2";
   private static final int ZONE_COUNT = 3;

@@ -1,0 +1,68 @@
+# Regions, and changing the replication factor
+
+## Problem
+
+A cluster had to survive the loss of a region, with round trips of 20, 60 and 70 ms and an ack p99 of 150 ms. Placement knew only zones
+and hosts, the replication factor was fixed at `init`, and nothing had run with a round trip above 3 ms between healthy nodes. The Raft
+groups are stretched; there is no second replication.
+
+## Placement
+
+A region is one more digit in `SpreadRule`'s penalty. I expected to need a rule that puts two of five replicas into each of the near
+regions. It is needless: with at most two in each, any two regions hold three, so every 2+2+1 commits in one round trip to the nearest.
+With more than three regions a group could miss the leaders' region, so a missing one of the first two counts like an excess.
+
+Labels arrive one restart at a time, and the unlabelled nodes then look like a region.
+
+| Option | Assessment |
+|---|---|
+| Treat them as one | The first labelled node gets a replica of every partition, and moves join two real zones. |
+| Ignore regions until all nodes have one | One node without the option would let balancing undo the spread. |
+| Infer a node's region from its zone | Some clouds name the zones of every region 1, 2 and 3. |
+| **One named region separates nothing; with more, no move starts for regions alone while a node lacks one** | Chosen. Labelling nine nodes moves no replica. |
+
+Shrinking judged members by the limits of five, under which all are equal, and could leave 2+1+0. It now uses those of three.
+
+## Four voters
+
+Between three and five, a group had four voters for at least one step of the reconciler. As 2+1+1 they have no majority without one region, and
+the change cannot complete or revert without a majority. The existing joint configuration only swaps two voters, and no series of swaps and
+single changes avoids four. So there is a second kind, whose voter sets are the three and the five.
+
+`resize-with-region-loss` takes a region away as soon as it sees a group between the sizes. With single changes, 5 of 6 seeds lost a
+partition or the controller until the region returned. With the joint configuration none does.
+
+## Constants that assumed a short round trip
+
+One measurement serves all: the shortest recent round trip to a peer in another region. Within a region it is 0 by definition, so a link that is
+slow from the start still counts as a fault, and a cluster in one region behaves as before.
+
+| Constant | Finding | Change, and its gain by itself |
+|---|---|---|
+| Fitness: twice the median peer plus 20 ms | A node 60 ms away was slow, and not ready, in 1 of 6 seeds | The delay is subtracted |
+| Snapshot: one chunk, then a pause of two round trips | One chunk in three round trips: 5 MB/s at 70 ms, by calculation | A window. 4.4 chunks in a round trip in `RefillTest`'s network, and 1.7 with 2% of messages lost |
+| Admission: a queue of 50 ms is an overload | Commits of 70 ms exceed it from 14,600 commands a second on a node, by calculation | Commands in transit count in addition. The first version used the mean rate, which rises for a second, and still refused in the unit test |
+| Deadline rounds: all voters are asked after 10 ms | Every round was repeated, to every voter | The retry waits for the nearest majority |
+| Workers take turns | Two of three tasks would go 20 or 60 ms away | Workers report their round trip, and the nearest are used first. This needs no option in the SDK |
+| Elections 0.8 s, relaying 0.5 s, isolation 0.4 s, reclaim 0.6 s, lease, disk verification 2 s, clock rounds | `steps`, `step-connectivity`, `reboots`, `wrong-clocks` and `no-client-path` each passed 9 seeds on the three regions | None. They are not derived from the delay |
+| 4 MiB of entries in flight for each follower | 57 MB/s for each partition at 70 ms, by calculation | None |
+
+The snapshot window is as large as the delay divided by the interval between chunks, which is three service times. A fixed window of eight would
+put seconds of queue before the log's entries on a slow link. TCP's own window was not tested, since this kernel has no `netem` and the proxy
+ends the connections. No commit is pipelined that was not before.
+
+## What I got wrong
+
+- The probe first cancelled, and then sent to, runs that do not exist. After a failover neither has a definite answer, which looked like an
+  outage of 10 s. It now sends to closed runs.
+- It measured from the moment at which leaders had moved. Each client then pays one redirect for each partition, 160 ms from the far region, and 9 of
+  210 samples were such. That phase is now measured separately, under the limit of a failover.
+- A settled cluster need not have its leaders back, because a node may be recovering for 5 s. The scenario now waits for them.
+- The fault runner's limit of 100 ms during a return cannot hold for an HTTP send that travels 150 ms. With `--regions` it includes that path.
+
+## Real processes
+
+Five nodes behind the proxy, with workers and generators, shared three cores that were 90% busy, and ran without the optimizing compiler. In two runs
+the leaders' region was cut off for 20 s. No promise from P1 to P8 was violated, and no step repeated. The longest send took 3.0 and 1.2 s, and the
+latest timeout 2.4 and 1.0 s. At 1,000 sends/s the ack had p50 65 ms and p99 184 ms, which **misses 150 ms**. The distance explains 20 ms of that.
+The first run also missed the limit for healthy timeouts, with a p99 of 202 ms, and had a send p99 of 684 ms during the return. The second had 92 and 174 ms.
