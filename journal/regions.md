@@ -62,7 +62,9 @@ ends the connections. No commit is pipelined that was not before.
 
 ## Real processes
 
-Five nodes behind the proxy, with workers and generators, shared three cores that were 90% busy, and ran without the optimizing compiler. In two runs
-the leaders' region was cut off for 20 s. No promise from P1 to P8 was violated, and no step repeated. The longest send took 3.0 and 1.2 s, and the
-latest timeout 2.4 and 1.0 s. At 1,000 sends/s the ack had p50 65 ms and p99 184 ms, which **misses 150 ms**. The distance explains 20 ms of that.
-The first run also missed the limit for healthy timeouts, with a p99 of 202 ms, and had a send p99 of 684 ms during the return. The second had 92 and 174 ms.
+**My first proxy delayed only one direction of some links.** It chose the delay at a connection's first read, before it knew the initiator. An ack p50 of 20.35 ms
+beside a round trip of 20 ms showed that. With the delay chosen for each read, three nodes gave p50 38 ms and p99 69 ms at 500 sends/s.
+
+Before that fix, five nodes, workers and generators shared three cores that were 90% busy, without the optimizing compiler. At 1,000 sends/s
+the ack had p99 184 ms, although the links were too short. Two cuts of the leaders' region violated none of P1 to P8. The first run missed the limits for healthy timeouts,
+with a p99 of 202 ms, and for sends during the return, with 684 ms. The second had 92 and 174 ms.
