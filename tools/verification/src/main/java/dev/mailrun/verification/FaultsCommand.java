@@ -89,7 +89,11 @@ final class FaultsCommand implements Callable<Integer> {
     Path faultLog = directory.getPath().resolve("faults.log");
     boolean clusterRecovered = recordTrace(faultLog, output);
     var settings =
-        new HistoryChecker.Settings(Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits, hasRegions ? LocalCluster.MAX_PROPAGATION_DELAY : Duration.ZERO);
+        new HistoryChecker.Settings(
+            Duration.ZERO,
+            Fault.readLog(faultLog),
+            !ignoresTimeLimits,
+            hasRegions ? LocalCluster.MAX_PROPAGATION_DELAY : Duration.ZERO);
     boolean violated =
         HistoryChecker.checkTrace(directory.getTraceDirectory(), settings, output).hasViolations();
     if (!clusterRecovered) {

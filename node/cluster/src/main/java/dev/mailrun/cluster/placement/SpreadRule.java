@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpreadRule {
   private static final Level[] LEVELS = Level.values();
+  private static final int REGION_DEPTH = 0;
+  private static final int ZONE_DEPTH = 1;
 
   /** Exceeds the highest digit, so that each level outweighs all inner ones. */
   private static final int LEVEL_WEIGHT = 8;
@@ -36,7 +38,7 @@ final class SpreadRule {
   SpreadRule(List<List<String>> paths, List<String> leaderRegions) {
     zoneCountsByRegion =
         paths.stream()
-            .map(path -> path.subList(0, Level.ZONE.ordinal() + 1))
+            .map(path -> path.subList(0, ZONE_DEPTH + 1))
             .distinct()
             .collect(groupingBy(SpreadRule::getRegion, counting()));
     requiredRegions =
@@ -58,14 +60,15 @@ final class SpreadRule {
       Function<T, List<String>> getPath) {
     List<String> path = getPath.apply(added);
     int penalty = 0;
-    for (Level level : LEVELS) {
-      int count = 1 + countMembers(level, path.get(level.ordinal()), members, removed, getPath);
-      penalty = penalty * LEVEL_WEIGHT + Math.max(0, count - getLimit(level, replicaCount, path));
+    for (int depth = 0; depth < LEVELS.length; depth++) {
+      int count = 1 + countMembers(depth, path.get(depth), members, removed, getPath);
+      penalty =
+          penalty * LEVEL_WEIGHT + Math.max(0, count - getLimit(LEVELS[depth], replicaCount, path));
     }
     for (String region : requiredRegions) {
       boolean isMissing =
           !region.equals(getRegion(path))
-              && countMembers(Level.REGION, region, members, removed, getPath) == 0;
+              && countMembers(REGION_DEPTH, region, members, removed, getPath) == 0;
       penalty += isMissing ? REGION_WEIGHT : 0;
     }
     return penalty;
@@ -87,14 +90,14 @@ final class SpreadRule {
   }
 
   private static <T> int countMembers(
-      Level level,
+      int depth,
       String domain,
       List<T> members,
       @Nullable T removed,
       Function<T, List<String>> getPath) {
     int count = 0;
     for (T member : members) {
-      if (!member.equals(removed) && getPath.apply(member).get(level.ordinal()).equals(domain)) {
+      if (!member.equals(removed) && getPath.apply(member).get(depth).equals(domain)) {
         count++;
       }
     }
@@ -121,6 +124,6 @@ final class SpreadRule {
   }
 
   private static String getRegion(List<String> path) {
-    return path.getFirst();
+    return path.get(REGION_DEPTH);
   }
 }

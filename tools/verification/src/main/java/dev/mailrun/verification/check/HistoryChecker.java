@@ -47,7 +47,10 @@ public final class HistoryChecker {
    * @param propagationDelay what the distance between regions can add to a send
    */
   public record Settings(
-      Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits, Duration propagationDelay) {
+      Duration clockTolerance,
+      List<Fault> faults,
+      boolean enforcesTimeLimits,
+      Duration propagationDelay) {
     public Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits) {
       this(clockTolerance, faults, enforcesTimeLimits, Duration.ZERO);
     }

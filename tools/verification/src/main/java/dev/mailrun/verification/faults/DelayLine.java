@@ -25,7 +25,8 @@ final class DelayLine {
   }
 
   /** Copies the first {@code length} bytes, of which there must be at least one. */
-  void writeBytes(byte[] buffer, int length, Duration delay) throws IOException, InterruptedException {
+  void writeBytes(byte[] buffer, int length, Duration delay)
+      throws IOException, InterruptedException {
     if (destination.isClosed()) {
       throw new IOException("The destination is closed");
     }
