@@ -40,7 +40,7 @@ public final class Partitions implements StateMachine.Factory {
   private final List<Consumer<Leadership>> leadershipListeners = new ArrayList<>();
 
   private final DeliveryGate deliveryGate = new DeliveryGate();
-  private WorkerSource workerSource = (_, _) -> true;
+  private @Nullable WorkerSource workerSource;
   private boolean isChangeJournalEnabled;
   private long commandCount;
   private long proposedCommandCount;
@@ -233,7 +233,7 @@ public final class Partitions implements StateMachine.Factory {
 
     @Override
     public boolean requestWorker(String workflow, int leaderNodeId) {
-      return workerSource.requestWorker(workflow, leaderNodeId);
+      return Objects.requireNonNull(workerSource).requestWorker(workflow, leaderNodeId);
     }
 
     @Override
