@@ -53,6 +53,7 @@ public final class CatchUpPacer {
   // The current tick.
   private long newBytes;
   private long latencySumNanos;
+  private long minLatencyNanos;
   private int proposalCount;
   private boolean wasUsed;
   private boolean wasExhausted;
@@ -106,6 +107,7 @@ public final class CatchUpPacer {
   /** Records the time from proposing an entry to applying it. */
   void recordProposal(long latencyNanos) {
     latencySumNanos += latencyNanos;
+    minLatencyNanos = proposalCount == 0 ? latencyNanos : Math.min(minLatencyNanos, latencyNanos);
     proposalCount++;
   }
 
@@ -113,7 +115,7 @@ public final class CatchUpPacer {
     boolean isBacklogged = wasExhausted || !waitingSends.isEmpty();
     unusedTicks = wasUsed || isBacklogged ? 0 : Math.min(unusedTicks + 1, MEMORY_TICKS);
     if (proposalCount > 0) {
-      recordMeanLatency((double) latencySumNanos / proposalCount);
+      judgeLatencies();
     } else {
       delayedTicks = Math.max(0, delayedTicks - 1);
     }
@@ -134,15 +136,17 @@ public final class CatchUpPacer {
     wasExhausted = false;
   }
 
-  /** A catch-up must not raise its own baseline. */
-  private void recordMeanLatency(double latencyNanos) {
-    if (unusedTicks == MEMORY_TICKS || latencyNanos < baselineNanos) {
-      baselineNanos =
-          Double.isNaN(baselineNanos) ? latencyNanos : smooth(baselineNanos, latencyNanos);
+  /**
+   * A queue delays every proposal, and jitter only some, so the fastest one decides. The baseline
+   * is a mean, which a catch-up must not change.
+   */
+  private void judgeLatencies() {
+    if (unusedTicks == MEMORY_TICKS) {
+      double meanNanos = (double) latencySumNanos / proposalCount;
+      baselineNanos = Double.isNaN(baselineNanos) ? meanNanos : smooth(baselineNanos, meanNanos);
     }
-    boolean isDelayed =
-        latencyNanos > MAX_LATENCY_FACTOR * baselineNanos + (double) TOLERANCE_NANOS;
-    delayedTicks = isDelayed ? MEMORY_TICKS : 0;
+    double limitNanos = MAX_LATENCY_FACTOR * baselineNanos + (double) TOLERANCE_NANOS;
+    delayedTicks = (double) minLatencyNanos > limitNanos ? MEMORY_TICKS : 0;
   }
 
   private static double smooth(double mean, double sample) {

@@ -71,6 +71,18 @@ class CatchUpPacerTest {
   }
 
   @Test
+  void jitterDoesNotSlowTheCatchUp() {
+    sendCheckpoints();
+    for (int count = 0; count < 20; count++) {
+      loop.advance(TICK_NANOS);
+      pacer.recordProposal(MILLISECONDS.toNanos(60));
+      endTick(0);
+    }
+
+    assertThat(sentBytes / 20).isGreaterThan(10L * NEW_BYTES_PER_TICK);
+  }
+
+  @Test
   void outpacesNewCheckpointsWithoutSpareCapacity() {
     assertThat(runCatchUp(200, 1_000)).isCloseTo(5L * NEW_BYTES_PER_TICK / 4, withinPercentage(5));
   }
