@@ -95,6 +95,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [One scheduler for due work](scheduler.md)
 - [Pacing and admission](pacing-and-admission.md)
 - [Overload with senders that retry](overload.md)
+- [The return of a zone](zone-return.md)
 - [Resource limits](resource-limits.md)
 
 ## Earlier releases
