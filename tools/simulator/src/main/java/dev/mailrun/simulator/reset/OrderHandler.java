@@ -177,7 +177,7 @@ final class OrderHandler {
           context.parallel(
               List.of(
                   createStep("insure", THREE_ATTEMPTS),
-                  createStep("book", THREE_ATTEMPTS),
+                  createStep("book", THREE_ATTEMPTS.withRateLimit("order-carrier", 50)),
                   createStep("invoice", THREE_ATTEMPTS)));
       case AT_MOST_ONCE_STEP ->
           context.parallel(List.of(createStep("book", StepOptions.DEFAULT.atMostOnce())));
