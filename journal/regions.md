@@ -68,3 +68,7 @@ beside a round trip of 20 ms showed that. With the delay chosen for each read, t
 Before that fix, five nodes, workers and generators shared three cores that were 90% busy, without the optimizing compiler. At 1,000 sends/s
 the ack had p99 184 ms, although the links were too short. Two cuts of the leaders' region violated none of P1 to P8. The first run missed the limits for healthy timeouts,
 with a p99 of 202 ms, and for sends during the return, with 684 ms. The second had 92 and 174 ms.
+
+One such run with the fixed proxy, a light load and cold JVMs again violated none of P1 to P8 and repeated no step. The longest send took 1.4 s, and the latest
+timeout reached its handler after 1.5 s. Its verdict was still a failure: healthy timeouts had a p99 of 213 ms against 100, and sends during the return 467 ms against 250.
+I have not separated the share of the shared cores from that of the distance.
