@@ -62,7 +62,8 @@ ZONES="a b c" ZONE_CUT=c scripts/bench-local --runs 20000 --rate 3000 --warmup 5
 
 No send was refused. The target of 100 ms is missed on this link. A full queue did not even make the catch-up faster.
 Without the limit on the link, the unpaced catch-up of 30 s at 5,000 sends/s took 3.5 s, and the 25 s from the return had a p99 of 97 ms.
-The paced catch-up was not measured there.
+The paced one took 5.9 s, with a p99 of 140 ms. That is one run each, an hour apart, with p99s of 90 and 96 ms before the fault. The paced run
+also refused 668 sends as overloaded in the first 10 s of the cut.
 
 Snapshots already yielded, through a pause of two round trips after each chunk, and are unchanged.
 
