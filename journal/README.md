@@ -20,6 +20,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Limits on steps](step-limits.md)
 - [Headers, interceptors and metrics by workflow](headers-and-interceptors.md)
 - [Labels and search](labels.md)
+- [The change feed](change-feed.md)
 - [Batches of children](child-batches.md)
 - [Replies, event deadlines and stopping children](replies.md)
 - [Reset, parking on failure, and bulk commands](reset.md)
