@@ -20,9 +20,10 @@ Only the chosen option of each row was built. The others fail by argument, not b
 ## What reopening broke
 
 - **`RUN_CLOSED` was final.** The client reported it as a refusal even while an earlier attempt was in doubt, "because a mailbox never
-  reopens". After a reset that attempt could be accepted, and the sender would refund a payment that ships. From a failed run, the
-  answer now leaves the doubt open, as `RUN_NOT_FOUND` does. Deliveries between runs are fenced by their stamps instead.
-  A gap remains: `EVENT_CLOSED` from an open run, which then fails and is reset to before the closing, all before the lost attempt's deadline.
+  reopens". After a reset that attempt could be accepted, and the sender would refund a payment that ships. The first fix left the doubt
+  open after an answer from a failed run, so such a send ended as unknown after 15 s. It missed `EVENT_CLOSED` from an open run that then fails and is reset, and clients of 0.3.0.
+  Now a retry says for how long its earlier attempt is valid. A run that refuses it records that time, and refuses resets until then. Refusing the late attempt
+  instead would need the time of its transmission in every send. Deliveries between runs are fenced by their stamps.
 - **A resume races a compensation.** New code may catch the failure and start a refund, which has no entry until it ends. A resume at that
   moment would retry the booking too. So the task of such a run commits before any step, and that commit ends the right to retry.
 - **The follow-up run's ID** derived from the instance alone. A second close would have forwarded to a closed run, or, after its purge, reused its

@@ -15,6 +15,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.send.DelayedAttempts;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.ResetRun;
@@ -40,7 +41,7 @@ public final class Resets {
       if (run.hasPendingReset()) {
         throw new Refusal("Another reset of the run is in progress");
       }
-      ResetPlan plan = ResetPlan.planReset(run, request);
+      ResetPlan plan = planReset(run, request, context);
       if (request.getDryRun()) {
         return new Outcome(createSuccess(run, plan.getPosition()), hasFinishedPending);
       }
@@ -70,7 +71,7 @@ public final class Resets {
         throw new Refusal(pending.getRefusal());
       }
       // An operator may have re-sent a dead letter meanwhile.
-      ResetPlan plan = ResetPlan.planReset(run, pending.getRequest());
+      ResetPlan plan = planReset(run, pending.getRequest(), context);
       run.record
           .getKeysBuilder()
           .getMembershipsBuilderList()
@@ -103,6 +104,18 @@ public final class Resets {
     } catch (Refusal refusal) {
       return "The failed step gets no new attempts. " + refusal.getReason();
     }
+  }
+
+  private static ResetPlan planReset(Run run, ResetRun request, LogContext context) throws Refusal {
+    ResetPlan plan = ResetPlan.planReset(run, request);
+    long remainingMillis = DelayedAttempts.getRemainingMillis(run, context);
+    if (remainingMillis > 0) {
+      throw new Refusal(
+          "The run has refused a send whose earlier attempt may still arrive; try again in "
+              + Math.ceilDiv(remainingMillis, 1_000)
+              + " s");
+    }
+    return plan;
   }
 
   private static void beginReset(Run run, ResetPlan plan, ResetRun request, LogContext context) {

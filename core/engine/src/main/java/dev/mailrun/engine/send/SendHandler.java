@@ -113,7 +113,8 @@ public final class SendHandler extends RunCommandHandler {
           case RESULT_CODE_QUOTA_EXCEEDED -> Sends.isRunToRun(send);
           default -> Sends.endsForwarding(send, context);
         };
-    return new Outcome(result, changedRun);
+    return new Outcome(
+        result, DelayedAttempts.recordRefusal(run, send, result, context) || changedRun);
   }
 
   @Override

@@ -196,6 +196,9 @@ public class LogClock implements PartitionClock {
         .clearEarlyTimerAt()
         .setDispatchAt(subtractIfSet(record.getDispatchAt(), rewindMillis))
         .setOutboxSince(subtractIfSet(record.getOutboxSince(), rewindMillis));
+    if (record.getReset().getDoubtEndTime() != 0) {
+      record.getResetBuilder().setDoubtEndTime(record.getReset().getDoubtEndTime() - rewindMillis);
+    }
     prepareRewind(record, rewindMillis);
     WaitEntry wait = record.getOpenWait();
     // The wait opened before the rewind, but log time does not tell how long before.

@@ -238,6 +238,33 @@ class ResetTest extends EngineTestBase {
   }
 
   @Test
+  void closedNameStaysClosedWhileAnAttemptOfARefusedSendCanArrive() {
+    run.openWait(createWait("a").setTimeoutMs(0).setCloseOnTimeout(true));
+    assertThat(run.send(createSend("a", "1").setDoubtMs(5_000)).getCode())
+        .isEqualTo(RESULT_CODE_EVENT_CLOSED);
+    run.fail();
+
+    assertRefused(run, atPosition(0).setForce(true), "try again in 6 s");
+    partition.now += 5_999;
+    assertRefused(run, atPosition(0).setForce(true), "try again in 1 s");
+    partition.now += 1;
+    assertNeedsForce(atPosition(0), "a timeout");
+  }
+
+  @Test
+  void failedRunStaysClosedWhileAnAttemptOfARefusedSendCanArrive() {
+    failAtStep();
+    assertThat(run.send(createSend("a", "1").setDoubtMs(5_000)).getCode())
+        .isEqualTo(RESULT_CODE_RUN_CLOSED);
+    run.send(createSend("a", "2").setDoubtMs(1));
+
+    assertRefused(run, ResetRun.newBuilder(), "try again in 6 s");
+    partition.now += 6_000;
+    run.send("a", "3");
+    assertThat(reset(ResetRun.newBuilder()).getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
   void holdKeepsADeadlineThatPassedDuringTheFailure() {
     run.commit(
         createCommit(createMarker(MARKER_KIND_CLOSE_EVENT_AT, "payment", partition.now + 10)));

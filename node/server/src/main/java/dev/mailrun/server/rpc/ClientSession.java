@@ -130,6 +130,16 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
         || (retentionMillis > 0 && retentionMillis < request.getRequiredRunRetentionMs());
   }
 
+  /**
+   * Returns for how long an earlier attempt of {@code request} can still be admitted, or 0 if there
+   * is none. A client of 0.3.0 does not say whether there is one.
+   */
+  long getDoubtMillis(Request request) {
+    return hasEarlierCodec() && request.hasExpiresAtNodeMillis()
+        ? request.getExpiresAtNodeMillis() - lastFrameMillis
+        : request.getDoubtMs();
+  }
+
   /** Returns when {@code request} expires on the event loop's clock. */
   OptionalLong getExpiryNanos(Request request) {
     return request.hasExpiresAtNodeMillis()

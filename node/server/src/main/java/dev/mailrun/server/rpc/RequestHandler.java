@@ -6,6 +6,7 @@ import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.item.CodecMarks;
+import dev.mailrun.engine.send.DelayedAttempts;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
@@ -136,8 +137,7 @@ public final class RequestHandler {
       return EXPIRED;
     }
     if (request.getFollowingSendsCount() == 0) {
-      return submitCommand(
-          session, request.getCommand(), request.getInDoubt(), new Responder(session, request));
+      return submitCommand(session, request.getCommand(), request, new Responder(session, request));
     }
     if (SendGroup.isFullBatch(request)) {
       context.turns().recordAwaitedTurn();
@@ -147,7 +147,7 @@ public final class RequestHandler {
     SendGroup.submitSends(
         request,
         (command, callback) -> {
-          CommandResult refusal = submitCommand(session, command, request.getInDoubt(), callback);
+          CommandResult refusal = submitCommand(session, command, request, callback);
           if (refusal != null) {
             callback.accept(refusal);
           }
@@ -162,7 +162,7 @@ public final class RequestHandler {
   }
 
   private @Nullable CommandResult submitCommand(
-      ClientSession session, Command command, boolean isInDoubt, Consumer<CommandResult> callback) {
+      ClientSession session, Command command, Request request, Consumer<CommandResult> callback) {
     CommandResult refusal = checkCommand(session, command);
     if (refusal != null) {
       return refusal;
@@ -174,7 +174,19 @@ public final class RequestHandler {
     }
 
     Command marked = session.hasEarlierCodec() ? CodecMarks.markCommand(command) : command;
-    return submitToLeader(session, leadership, setTokenName(session, marked), isInDoubt, callback);
+    marked = setDoubt(setTokenName(session, marked), session.getDoubtMillis(request));
+    return submitToLeader(session, leadership, marked, request.hasDoubtMs(), callback);
+  }
+
+  private Command setDoubt(Command command, long doubtMillis) {
+    if (doubtMillis == 0
+        || !command.hasSend()
+        || context.policy().get().getStateMachineVersion() < DelayedAttempts.FIRST_VERSION) {
+      return command;
+    }
+    return command.toBuilder()
+        .setSend(command.getSend().toBuilder().setDoubtMs(doubtMillis))
+        .build();
   }
 
   /** Only a node may name another token than its own, which is that of its HTTP client. */

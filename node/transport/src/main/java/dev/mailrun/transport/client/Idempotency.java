@@ -14,7 +14,6 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
-import dev.mailrun.protocol.RunStatus;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
@@ -95,12 +94,9 @@ final class Idempotency {
           true;
       // These depend on the command alone, so every attempt gets them.
       case RESULT_CODE_PAYLOAD_TOO_LARGE, RESULT_CODE_INVALID_ARGUMENT -> true;
-      // A send's reference ID is checked first, and only the reset of a failed run reopens a
-      // mailbox.
-      // That fences deliveries. An earlier cancellation or termination may be what closed the run.
-      case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED ->
-          command.hasSend()
-              && !(isClientSend(command) && result.getRunStatus() == RunStatus.RUN_STATUS_FAILED);
+      // A send's reference ID is checked first, and no reset reopens the mailbox while the attempt
+      // can arrive. In contrast, an earlier cancellation or termination may be what closed the run.
+      case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED -> command.hasSend();
       case RESULT_CODE_RESET_REFUSED -> result.getPermanent() || command.getReset().getDryRun();
       // These hold for every attempt with the same address.
       case RESULT_CODE_KEY_MOVED, RESULT_CODE_KEY_NOT_FOUND -> true;

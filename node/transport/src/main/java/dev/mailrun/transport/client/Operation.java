@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import java.util.OptionalLong;
@@ -107,13 +108,14 @@ final class Operation extends TimerQueue.Timer implements NodeConnection.Respons
     attemptCount++;
     lastNodeId = route.targetNodeId;
     connection = target;
-    requestId =
-        target.send(
-            call.createRequest(nowNanos, route.suspended)
-                .setRequiredRunRetentionMs(getRequiredRunRetentionMillis())
-                .setInDoubt(inDoubt)
-                .setUnreachableNodeId(route.unreachableNodeId),
-            this);
+    Request.Builder request =
+        call.createRequest(nowNanos, route.suspended)
+            .setRequiredRunRetentionMs(getRequiredRunRetentionMillis())
+            .setUnreachableNodeId(route.unreachableNodeId);
+    if (inDoubt) {
+      request.setDoubtMs(Math.max(1, NANOSECONDS.toMillis(expiryNanos - nowNanos)));
+    }
+    requestId = target.send(request, this);
   }
 
   /** Returns 0 if the validity would be the same with any run retention. */

@@ -223,7 +223,7 @@ class ClusterClientTest {
   }
 
   @Test
-  void failedRunDoesNotSettleALostSendThatCouldFollowItsReset() {
+  void failedRunSettlesALostSendWhoseValidityItIsTold() {
     var closed =
         CommandResult.newBuilder()
             .setCode(RESULT_CODE_RUN_CLOSED)
@@ -231,8 +231,9 @@ class ClusterClientTest {
     second.responder = request -> Response.newBuilder().setResult(closed);
     third.responder = second.responder;
     submitWithLostReply(SEND);
-    cluster.advanceMillis(11_000);
-    assertThat(results).containsExactly(RESULT_CODE_UNKNOWN);
+    cluster.advanceMillis(500);
+    assertThat(results).containsExactly(RESULT_CODE_RUN_CLOSED);
+    assertThat(second.requests.getFirst().getDoubtMs()).isBetween(9_000L, 10_000L);
   }
 
   @Test
@@ -455,8 +456,8 @@ class ClusterClientTest {
     submitWithLostReply(SEND);
     cluster.advanceMillis(500);
 
-    assertThat(first.requests).singleElement().returns(false, Request::getInDoubt);
-    assertThat(second.requests).singleElement().returns(true, Request::getInDoubt);
+    assertThat(first.requests).singleElement().returns(false, Request::hasDoubtMs);
+    assertThat(second.requests).singleElement().returns(true, Request::hasDoubtMs);
   }
 
   @Test

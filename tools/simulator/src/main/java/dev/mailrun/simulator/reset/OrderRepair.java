@@ -283,6 +283,8 @@ final class OrderRepair {
       }
     } else if (reason.contains("closeMailbox") || reason.contains("position is required")) {
       reset.setPosition(0);
+    } else if (reason.contains("earlier attempt may still arrive")) {
+      counters.merge("resets.send_in_doubt", 1L, Long::sum);
     } else if (!reason.contains("pending deliveries")) {
       // A restored run may be in the middle of the backup's reset.
       checker.checkRestored("a reset is refused: " + reason);

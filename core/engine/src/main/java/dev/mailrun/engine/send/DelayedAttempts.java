@@ -1,0 +1,51 @@
+package dev.mailrun.engine.send;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
+
+import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.record.Run;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.SendEvent;
+
+/**
+ * Keeps a refusal final. A client reports that a mailbox or an event name is closed even if an
+ * earlier attempt of the send is still on its way. So no reset reopens the run until that expires.
+ */
+public final class DelayedAttempts {
+  public static final int FIRST_VERSION = 4;
+
+  /** Log time trails true time, and the client's clock may run at another rate. */
+  private static final long MARGIN_MILLIS = 1_000;
+
+  private DelayedAttempts() {}
+
+  /** Returns whether the record has changed. An outbox's attempts have the delivery fence. */
+  static boolean recordRefusal(Run run, SendEvent send, CommandResult result, LogContext context) {
+    boolean isClosed =
+        result.getCode() == RESULT_CODE_RUN_CLOSED || result.getCode() == RESULT_CODE_EVENT_CLOSED;
+    boolean mayReopen =
+        !run.isClosed()
+            || (run.record.getFinalStatus() == RUN_STATUS_FAILED && !run.record.getHistoryPurged());
+    if (send.getDoubtMs() <= 0 || send.getDeliveryStamp() != 0 || !isClosed || !mayReopen) {
+      return false;
+    }
+    // An archived run has not been adjusted to corrections of time.
+    context.clock().adjustRecord(run.record);
+    long doubtMillis = Math.min(send.getDoubtMs(), context.policy().getRunRetentionMs());
+    long endTime = context.now() + doubtMillis + MARGIN_MILLIS;
+    run.record
+        .getResetBuilder()
+        .setDoubtEndTime(Math.max(run.record.getReset().getDoubtEndTime(), endTime));
+    return true;
+  }
+
+  /** Returns for how long a refused send can still arrive, or 0. */
+  public static long getRemainingMillis(Run run, LogContext context) {
+    RunRecord.Builder adjusted = run.record.clone();
+    context.clock().adjustCopy(adjusted);
+    return Math.max(0, adjusted.getReset().getDoubtEndTime() - context.now());
+  }
+}
