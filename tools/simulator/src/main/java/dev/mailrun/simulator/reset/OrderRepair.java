@@ -8,6 +8,7 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Keys;
@@ -100,6 +101,17 @@ final class OrderRepair {
       schedulePoll();
       return;
     }
+    submitScan(
+        result -> {
+          if (result.getCode() == RESULT_CODE_ACCEPTED) {
+            pollRun();
+          } else {
+            schedulePoll();
+          }
+        });
+  }
+
+  private void submitScan(Consumer<CommandResult> onResult) {
     Command.Builder send = createCommand();
     String referenceId = Long.toHexString(random.nextLong());
     send.getSendBuilder()
@@ -113,11 +125,7 @@ final class OrderRepair {
         send.build(),
         result -> {
           checker.recordSend(referenceId, result);
-          if (result.getCode() == RESULT_CODE_ACCEPTED) {
-            pollRun();
-          } else {
-            schedulePoll();
-          }
+          onResult.accept(result);
         });
   }
 
@@ -157,7 +165,7 @@ final class OrderRepair {
     switch (failureCount > 2 ? -1 : random.nextInt(5)) {
       case 0, 1 -> resolveDeadLetter(run, next);
       case 2 -> startRival(next);
-      case 3 -> sendToKey(next);
+      case 3 -> sendWhileFailed(next);
       default -> next.run();
     }
   }
@@ -234,7 +242,7 @@ final class OrderRepair {
         _ -> scheduler.schedule(POLL_INTERVAL.multipliedBy(random.nextInt(3)), next));
   }
 
-  private void sendToKey(Runnable next) {
+  private void sendWhileFailed(Runnable next) {
     var send =
         SendEvent.newBuilder()
             .setName(OrderHandler.NOTE.name())
@@ -244,6 +252,9 @@ final class OrderRepair {
             > order.actions.lastIndexOf(Order.Action.RELEASE);
     if (holdsKey && !order.parks) {
       operator.submitCommand(Keys.createSend(order.getKey(), send, true), _ -> next.run());
+    } else if (!order.parks) {
+      // The failed run refuses it, and must not accept a delayed attempt after its reset.
+      submitScan(_ -> next.run());
     } else {
       next.run();
     }
