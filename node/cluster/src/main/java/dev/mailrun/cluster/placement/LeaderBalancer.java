@@ -107,7 +107,10 @@ final class LeaderBalancer {
     double incomingWeight = incoming == null ? 0 : incoming.partition().weight;
     double incomingCost = incoming == null ? 0 : incoming.cost();
     for (PlannedGroup partition : sender.partitions) {
-      if (partition.getLeader() != sender || partition.isMoving() || partition.splitting) {
+      if (partition.getLeader() != sender
+          || partition.isMoving()
+          || partition.splitting
+          || partition.hasLaggingMember()) {
         continue;
       }
       double cost = incomingCost + computeCost(sender, 0, incomingWeight - partition.weight);

@@ -65,6 +65,11 @@ final class PlannedGroup {
     return !isMoving() && !splitting && members.stream().allMatch(m -> m.alive && isInSync(m));
   }
 
+  /** Such a member may be receiving a snapshot, which a change of leader would restart. */
+  boolean hasLaggingMember() {
+    return members.stream().anyMatch(member -> member.alive && !isInSync(member));
+  }
+
   boolean isNewMember(PlannedNode node) {
     return !info.getReplicaNodeIdsList().contains(node.id);
   }

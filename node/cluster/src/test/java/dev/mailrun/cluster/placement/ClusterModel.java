@@ -32,6 +32,7 @@ final class ClusterModel {
   final Set<Integer> lostNodeIds = new HashSet<>();
   final Set<Integer> fullNodeIds = new HashSet<>();
   final Set<Integer> impairedNodeIds = new HashSet<>();
+  final Set<Integer> laggingNodeIds = new HashSet<>();
   final Set<Integer> silentNodeIds = new HashSet<>();
   final Set<Integer> stalledGroupIds = new HashSet<>();
 
@@ -101,7 +102,9 @@ final class ClusterModel {
             group.getId(),
             GroupReport.newBuilder()
                 .addAllInSyncNodeIds(
-                    group.getReplicaNodeIdsList().stream().filter(topology::isAlive).toList())
+                    group.getReplicaNodeIdsList().stream()
+                        .filter(id -> topology.isAlive(id) && !laggingNodeIds.contains(id))
+                        .toList())
                 .setSizeBytes(1 << 20)
                 .build());
       }

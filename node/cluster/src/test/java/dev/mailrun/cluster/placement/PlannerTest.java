@@ -99,6 +99,19 @@ class PlannerTest {
   }
 
   @Example
+  void balancingKeepsTheLeadersOfPartitionsThatRefillAReplica() {
+    var cluster = new ClusterModel(3, 1, 3);
+    cluster.capacityPercentsByNodeId.put(1, 25);
+    cluster.laggingNodeIds.add(3);
+
+    assertThat(cluster.planRound()).isEqualTo(cluster.map);
+
+    cluster.laggingNodeIds.clear();
+    cluster.runUntilIdle();
+    assertThat(cluster.countLeaderships(1)).isLessThan(3);
+  }
+
+  @Example
   void anUnfitNodeReceivesNoLeadership() {
     var cluster = new ClusterModel(3, 1, 3);
     cluster.capacityPercentsByNodeId.put(1, 0);
