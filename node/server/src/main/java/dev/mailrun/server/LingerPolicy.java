@@ -25,10 +25,10 @@ final class LingerPolicy {
   private static final long MILLISECOND_NANOS = MILLISECONDS.toNanos(1);
 
   /** The rate for the maximum linger. Each halving of the rate halves the linger. */
-  private static final long FULL_CLIENT_COMMANDS_PER_SECOND = 2_000;
+  private static final long FULL_CLIENT_COMMANDS_PER_SECOND = 1_000;
 
   /** A linger at lower rates would mainly slow the callers that wait for each answer. */
-  private static final int MAX_HALVINGS = 2;
+  private static final int MAX_HALVINGS = 1;
 
   /** From this rate, half a linger collects enough commands to share the cost of a turn. */
   private static final long HEAVY_COMMANDS_PER_SECOND = 28_000;

@@ -53,13 +53,13 @@ class LingerPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"900, 10000", "1100, 500", "3000, 250", "20000, 125", "50000, 250"})
+  @CsvSource({"900, 10000", "1100, 250", "3000, 125", "20000, 125", "50000, 250"})
   void theLingerFollowsTheCommandRate(long commandsPerSecond, int expectedTurnCount) {
     assertThat(listTurnTimes(commandsPerSecond, EPOCH_MICROS, false)).hasSize(expectedTurnCount);
   }
 
   @ParameterizedTest
-  @CsvSource({"4000, 10000", "6000, 500", "15000, 250", "25000, 125", "50000, 250"})
+  @CsvSource({"4000, 10000", "6000, 250", "15000, 125", "25000, 125", "50000, 250"})
   void chainsOfCommandsCountOnce(long commandsPerSecond, int expectedTurnCount) {
     commandsPerRequest = 10;
 
