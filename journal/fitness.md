@@ -1,5 +1,7 @@
 # Fitness to lead
 
+The threshold and the transfers one at a time were [later replaced](capacity.md).
+
 ## The problem
 
 A node that was alive but useless kept leading. Four mechanisms moved leaderships, and none covered
