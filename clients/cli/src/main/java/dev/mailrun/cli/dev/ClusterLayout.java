@@ -37,8 +37,14 @@ public record ClusterLayout(
    *
    * @param options extra arguments; those that start with -J go to the JVM
    * @param cpuLists arguments for taskset, which the processes use in turn; empty for no pinning
+   * @param firstJavaOptions further options of the form -J, for the process with index 0 alone
    */
-  public record Group(int count, List<String> options, List<String> cpuLists) {}
+  public record Group(
+      int count, List<String> options, List<String> cpuLists, List<String> firstJavaOptions) {
+    public Group(int count, List<String> options, List<String> cpuLists) {
+      this(count, options, cpuLists, List.of());
+    }
+  }
 
   public ClusterLayout {
     if (nodes.count() < 1 || workers.count() < 0) {
@@ -126,6 +132,9 @@ public record ClusterLayout(
     }
     command.add(launcher.toString());
     group.options().stream().filter(option -> option.startsWith("-J")).forEach(command::add);
+    if (index == 0) {
+      command.addAll(group.firstJavaOptions());
+    }
     command.addAll(arguments);
     group.options().stream().filter(option -> !option.startsWith("-J")).forEach(command::add);
     return command;

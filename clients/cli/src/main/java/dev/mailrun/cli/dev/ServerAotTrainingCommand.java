@@ -1,5 +1,7 @@
 package dev.mailrun.cli.dev;
 
+import static java.util.concurrent.CompletableFuture.runAsync;
+
 import dev.mailrun.bench.BenchCommand;
 import dev.mailrun.cli.common.CommandException;
 import dev.mailrun.cli.common.ExitCode;
@@ -16,14 +18,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /**
  * The training run for the ahead-of-time caches of nodes and workers. It puts a temporary cluster
- * with TLS under a few seconds of load, and keeps the classes and method profiles of one node and
- * one worker. A process that starts from them parses no classes, and compiles its hot paths without
+ * with TLS under 15 s of load, and keeps the classes and method profiles of one node and one
+ * worker. A process that starts from them parses no classes, and compiles its hot paths without
  * profiling them first (journal/restart.md).
  */
 @Command(hidden = true, description = "Train and write the AOT caches of nodes and workers.")
@@ -31,16 +35,18 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
   private static final Duration CACHE_CREATION_TIMEOUT = Duration.ofMinutes(5);
 
-  private static final List<String> SDK_LOAD =
-      List.of("--prefix=sdk", "--runs=3000", "--rate=2500", "--storm-runs=3000", "--storm-at=2s");
-  private static final List<String> HTTP_LOAD =
+  /** The loads run side by side. A method gets a profile only if one of them makes it hot. */
+  private static final List<List<String>> LOADS =
       List.of(
-          "--prefix=http",
-          "--runs=1000",
-          "--rate=750",
-          "--interface=http",
-          "--http-connections=24",
-          "--json-payloads");
+          List.of(
+              "--prefix=short", "--runs=2000", "--rate=1000", "--storm-runs=3000", "--storm-at=2s"),
+          List.of("--prefix=long", "--workload=long", "--runs=200", "--rate=2500"),
+          List.of(
+              "--prefix=webhook",
+              "--workload=webhook",
+              "--runs=50",
+              "--rate=500",
+              "--http-connections=24"));
 
   @Parameters(index = "0", paramLabel = "SERVER_CACHE")
   private Path serverCacheFile = Path.of("");
@@ -62,7 +68,6 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Every process records, but only those that exit normally write a cache. */
   private void trainProcesses(Path directory, CredentialsDirectory credentials)
       throws IOException, InterruptedException {
     ClusterLayout layout = createLayout(directory, credentials);
@@ -70,9 +75,12 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
       ProcessLifetime.addShutdownHook(cluster::close);
       try {
         cluster.start();
-        var httpLoad = CompletableFuture.runAsync(() -> runBench(layout, credentials, HTTP_LOAD));
-        runBench(layout, credentials, SDK_LOAD);
-        httpLoad.join();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+          LOADS.stream()
+              .map(load -> runAsync(() -> runBench(layout, credentials, load), executor))
+              .toList()
+              .forEach(CompletableFuture::join);
+        }
         ChildProcess node = cluster.getNodes().getFirst();
         ChildProcess worker = cluster.getWorkers().getFirst();
         worker.requestStop();
@@ -95,21 +103,27 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
   }
 
   private static ClusterLayout createLayout(Path directory, CredentialsDirectory credentials) {
-    // Cached adapters are machine code for this CPU, and the cache may be copied to another.
-    List<String> javaOptions =
+    List<String> recordingOptions =
         List.of(
-            "-J-Xmx512m",
             "-J-XX:AOTCacheOutput=" + directory.resolve("%p.aot"),
             "-J-XX:+UnlockDiagnosticVMOptions",
-            "-J-XX:-AOTAdapterCaching");
-    List<String> nodeOptions = new ArrayList<>(javaOptions);
-    nodeOptions.add("--state-dir=" + directory.resolve("state"));
+            // Cached adapters are machine code for this CPU, and the cache may be copied to
+            // another.
+            "-J-XX:-AOTAdapterCaching",
+            "-J-XX:TieredStopAtLevel=4",
+            "-J-XX:CICompilerCount=4",
+            // By default, the JVM stops profiling while its optimizing compiler has a queue.
+            "-J-XX:Tier3DelayOn=1000000");
+    // The other nodes leave the cores to the compilers of the first.
+    List<String> nodeOptions =
+        List.of(
+            "-J-Xmx512m", "-J-XX:TieredStopAtLevel=1", "--state-dir=" + directory.resolve("state"));
     return new ClusterLayout(
         DevCommand.getLauncher(),
         directory.resolve("cluster"),
         LocalResources.findFreePorts(NODE_COUNT * ClusterLayout.PORTS_PER_NODE),
-        new ClusterLayout.Group(NODE_COUNT, nodeOptions, List.of()),
-        new ClusterLayout.Group(1, javaOptions, List.of()),
+        new ClusterLayout.Group(NODE_COUNT, nodeOptions, List.of(), recordingOptions),
+        new ClusterLayout.Group(1, List.of("-J-Xmx512m"), List.of(), recordingOptions),
         credentials);
   }
 
@@ -122,7 +136,7 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
                 "--ca-file=" + credentials.getCaFile(),
                 "--token-file=" + credentials.getTokenFile("admin"),
                 "--warmup=0s",
-                "--duration=4s"));
+                "--duration=15s"));
     arguments.addAll(loadOptions);
     int exitCode =
         Parsers.configureParser(new CommandLine(BenchCommand.class))
