@@ -26,6 +26,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.restore.BackupExporter;
 import dev.mailrun.engine.restore.Restore;
+import dev.mailrun.engine.retention.Archiver;
 import dev.mailrun.engine.retention.Retention;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.store.KeyValueReader;
@@ -378,7 +379,10 @@ public final class PartitionEngine {
 
   /** Returns about how many items the next purge of the run touches, besides sealed entries. */
   public int estimatePurgedItemCount(RunHandle handle) {
-    return Retention.estimateItemCount(Objects.requireNonNull(handle.getRun()));
+    Run run = Objects.requireNonNull(handle.getRun());
+    return Archiver.isDue(run, state.getContext())
+        ? Archiver.estimateItemCount(run)
+        : Retention.estimateItemCount(run);
   }
 
   /**

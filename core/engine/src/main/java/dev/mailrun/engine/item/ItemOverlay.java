@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Items of a run in memory, above those of another instance that it leaves unchanged. */
@@ -16,7 +16,7 @@ public final class ItemOverlay extends RunItems {
   private final @Nullable RunItems base;
 
   /** By the kind and the suffix of each key, like all maps here. Null stands for no item. */
-  private final NavigableMap<ByteString, @Nullable ByteString> changes = createMap();
+  private final Map<ByteString, @Nullable ByteString> changes = new HashMap<>();
 
   private final Map<ByteString, @Nullable ByteString> baseValues = new HashMap<>();
 
@@ -34,13 +34,19 @@ public final class ItemOverlay extends RunItems {
     return new ItemOverlay(original, null);
   }
 
-  public static <V extends @Nullable Object> NavigableMap<ByteString, V> createMap() {
-    return new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  /** Returns a live view, in no defined order. */
+  public Map<ByteString, @Nullable ByteString> getChanges() {
+    return changes;
   }
 
-  /** Returns a live view. */
-  public NavigableMap<ByteString, @Nullable ByteString> getChanges() {
-    return changes;
+  /** Returns the keys of {@link #getChanges} in ascending order. */
+  public List<ByteString> listChangedKeys() {
+    // The comparator of ByteString allocates two iterators for each comparison.
+    return changes.keySet().stream()
+        .map(ByteString::toByteArray)
+        .sorted(Arrays::compareUnsigned)
+        .map(UnsafeByteOperations::unsafeWrap)
+        .toList();
   }
 
   /** Reads each item of the base at most once. */

@@ -1,12 +1,11 @@
 package dev.mailrun.engine.retention;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.archive.ArchiveLedger;
 import dev.mailrun.engine.archive.ArchivedRun;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.Archive;
+import dev.mailrun.engine.format.ArchivedItem;
 import dev.mailrun.engine.format.BlockGroup;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.ItemOverlay;
@@ -15,7 +14,6 @@ import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Limits;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +37,13 @@ public final class Archiver {
 
   private static final int MAX_RUN_ROW_BYTES = 128 << 10;
 
+  private static final int ITEMS_PER_EVENT = 3;
+
   private final ItemOverlay overlay;
   private final RunRecord.Builder purged;
 
   /** The changes of the items by the purge of the history. */
   private final Map<ByteString, @Nullable ByteString> historyChanges;
-
-  /** The keys of the items that outlive the history. */
-  private final List<ByteString> remainingKeys = new ArrayList<>();
 
   private Archiver(Run run, LogContext context) {
     overlay = ItemOverlay.createAbove(run.getItems());
@@ -56,11 +53,6 @@ public final class Archiver {
     purged = copy.record.build().toBuilder();
     historyChanges = new HashMap<>(overlay.getChanges());
     Retention.deleteAllItems(copy, context);
-    for (ByteString key : overlay.getChanges().keySet()) {
-      if (findRemainingValue(key) != null) {
-        remainingKeys.add(key);
-      }
-    }
   }
 
   /** Returns the log time from which {@code run} is to be archived, or {@link Long#MAX_VALUE}. */
@@ -106,6 +98,18 @@ public final class Archiver {
         || (!record.getHistoryPurged() && historyBytes > MAX_HISTORY_BYTES);
   }
 
+  /**
+   * Returns the cost of {@link #archiveRun} in deleted items. An event outside the pages is read
+   * and rewritten by the first purge, deleted by the second, and copied into both rows.
+   */
+  public static int estimateItemCount(Run run) {
+    long eventCount = run.mailbox.getEventCount();
+    long unpagedCount = eventCount - run.record.getSealedOrBuilder().getPagedEventCount();
+    return run.hasSpilledItems()
+        ? (int) (eventCount + run.history.getSpilledCount() + ITEMS_PER_EVENT * unpagedCount)
+        : (int) eventCount;
+  }
+
   /** Makes the reads of {@link #archiveRun}, and changes nothing. */
   static void readItems(Run run, LogContext context) {
     ItemOverlay overlay = new Archiver(run, context).overlay;
@@ -126,15 +130,19 @@ public final class Archiver {
             .clearPurgeAt()
             .getArchiveBuilder()
             .setRunTime(ArchiveLedger.computeRunTime(run.record, context.clock()));
-    for (ByteString key : remainingKeys) {
-      archive.addItemsBuilder().setKey(key).setValue(requireNonNull(findRemainingValue(key)));
+    List<ByteString> keys = overlay.listChangedKeys();
+    for (ByteString key : keys) {
+      ByteString value = findRemainingValue(key);
+      if (value != null) {
+        archive.addItems(ArchivedItem.newBuilder().setKey(key).setValue(value));
+      }
     }
     RunRecord whole = null;
     if (!run.record.getHistoryPurged()) {
       archive
           .setHistoryTime(ArchiveLedger.computeRowTime(run.record.getClosedAt(), context.clock()))
           .setHistoryLength(run.history.getLength());
-      whole = createHistoryRecord(run, archive.getHistoryTime());
+      whole = createHistoryRecord(run, keys, archive.getHistoryTime());
     }
     if (purged.build().getSerializedSize() > MAX_RUN_ROW_BYTES
         || (whole != null && whole.getSerializedSize() > MAX_HISTORY_ROW_BYTES)) {
@@ -148,19 +156,19 @@ public final class Archiver {
     return new Run(run.runId, purged, run.getItems(), run.limits);
   }
 
-  private RunRecord createHistoryRecord(Run run, long historyTime) {
+  private RunRecord createHistoryRecord(Run run, List<ByteString> keys, long historyTime) {
     RunRecord.Builder whole = run.record.build().toBuilder().clearPurgeAt();
     if (whole.hasOpenGroup()) {
       whole.setOpenGroup(decompressGroup(whole.getOpenGroup()));
     }
     Archive.Builder archive = whole.getArchiveBuilder().setHistoryTime(historyTime);
-    for (ByteString key : overlay.getChanges().keySet()) {
+    for (ByteString key : keys) {
       ByteString value = historyChanges.containsKey(key) ? overlay.findBaseValue(key) : null;
       if (value != null && ItemOverlay.decodeKind(key) == RunItems.Kind.BLOCK_GROUP) {
         value = decompressGroup(StoredMessages.parse(BlockGroup.parser(), value)).toByteString();
       }
       if (value != null) {
-        archive.addItemsBuilder().setKey(key).setValue(value);
+        archive.addItems(ArchivedItem.newBuilder().setKey(key).setValue(value));
       }
     }
     return whole.build();

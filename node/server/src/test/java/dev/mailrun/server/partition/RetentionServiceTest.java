@@ -1,5 +1,7 @@
 package dev.mailrun.server.partition;
 
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.PartitionEngine;
@@ -197,11 +199,15 @@ class RetentionServiceTest {
   }
 
   private void submitCommit(String runId, CommitTask.Builder commit) {
+    harness.submit(createCommit(runId, commit));
+  }
+
+  private Command createCommit(String runId, CommitTask.Builder commit) {
     harness.advanceMillis(10);
     var description = harness.describe(runId, 0);
     harness.advanceMillis(10);
     commit.setInstanceId(description.get().getRun().getInstanceId());
-    harness.submit(Command.newBuilder().setRunId(runId).setCommit(commit).build());
+    return Command.newBuilder().setRunId(runId).setCommit(commit).build();
   }
 
   /** A timeout waits for the purges that precede it in the log. */
@@ -233,6 +239,39 @@ class RetentionServiceTest {
       var description = harness.describe("run-" + index, 0);
       harness.advanceMillis(10);
       assertThat(description.get().getRun().getHistoryPurged()).isTrue();
+    }
+  }
+
+  /** Archiving does the work of both purges in one command, for which sends and queries wait. */
+  @Test
+  void fewArchivingCommandsOfLongRunsAreInFlight() {
+    int runCount = 20;
+    for (int index = 0; index < runCount; index++) {
+      startRunWithEvents("run-" + index);
+    }
+    harness.advanceMillis(1_000);
+    List<Command> completions = new ArrayList<>();
+    for (int index = 0; index < runCount; index++) {
+      var commit = CommitTask.newBuilder();
+      commit.addEntriesBuilder().getWaitBuilder().addNames("scan").setMaxEvents(1_000);
+      submitCommit("run-" + index, commit);
+      var completion = CommitTask.newBuilder().setPosition(1);
+      completion.getCompleteBuilder();
+      completions.add(createCommit("run-" + index, completion));
+    }
+    harness.advanceMillis(5_000);
+    long previousCount = countPurgesOfRuns();
+    harness.setCommitDelayMillis(1_000);
+    completions.forEach(harness::submit);
+
+    harness.advanceMillis(2_500);
+    assertThat(countPurgesOfRuns() - previousCount).isBetween(1L, 2L);
+
+    harness.setCommitDelayMillis(1);
+    harness.advanceMillis(10_000);
+    for (int index = 0; index < runCount; index++) {
+      assertThat(harness.store.get(Table.ARCHIVED_RUNS, RunKeys.encodeRunKey("run-" + index)))
+          .isNotNull();
     }
   }
 
