@@ -5,7 +5,6 @@ import dev.mailrun.storage.archive.ArchiveFile.Extent;
 import dev.mailrun.storage.archive.ArchiveFile.Footer;
 import dev.mailrun.storage.disk.Checksums;
 import dev.mailrun.storage.disk.Disk;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ final class ArchiveFileWriter {
   private final Block.Builder rows = new Block.Builder();
   private final Block.Builder index = new Block.Builder();
   private final Block.Builder root = new Block.Builder();
-  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private ByteBuffer output = ByteBuffer.allocate(0);
   private long writtenBytes;
   private long evictedBytes;
   private byte[] lastKey = {};
@@ -77,10 +76,11 @@ final class ArchiveFileWriter {
     for (int row = 0; row < block.getRowCount(); row++) {
       recordRow(block.getKey(row), block.getValueTime(row), block.getValueLength(row));
     }
-    var extent = new Extent(writtenBytes + output.size(), frame.length);
-    output.writeBytes(frame);
+    var extent = new Extent(writtenBytes + output.position(), frame.length);
+    reserveOutput(frame.length);
+    output.put(frame);
     addIndexRow(extent);
-    if (output.size() >= WRITEBACK_BYTES) {
+    if (output.position() >= WRITEBACK_BYTES) {
       writeOutput();
     }
     if (writtenBytes - evictedBytes >= EVICTION_BYTES) {
@@ -118,8 +118,8 @@ final class ArchiveFileWriter {
     if (index.getSizeBytes() > 0) {
       endIndexBlock();
     }
-    Extent rootExtent = addFrame(root.takeBytes(), true);
-    Extent summaryExtent = addFrame(summary.encode(), true);
+    Extent rootExtent = addFrame(root.takeView(), true);
+    Extent summaryExtent = addFrame(ByteBuffer.wrap(summary.encode()), true);
     writeOutput();
     ByteBuffer filterBytes = filter.getBytes();
     var filterExtent = new Extent(writtenBytes, filterBytes.remaining());
@@ -151,7 +151,7 @@ final class ArchiveFileWriter {
   private void endBlock() {
     boolean isCompressible = compressedValueBytes < rows.getSizeBytes() / 8 * 7;
     compressedValueBytes = 0;
-    addIndexRow(addFrame(rows.takeBytes(), isCompressible));
+    addIndexRow(addFrame(rows.takeView(), isCompressible));
   }
 
   private void addIndexRow(Extent extent) {
@@ -162,29 +162,37 @@ final class ArchiveFileWriter {
   }
 
   private void endIndexBlock() {
-    root.addRow(lastKey, addFrame(index.takeBytes(), false).encode());
+    root.addRow(lastKey, addFrame(index.takeView(), false).encode());
   }
 
-  private Extent addFrame(byte[] content, boolean compresses) {
-    byte[] body =
-        compresses ? compressor.compressBytes(content, 0, 1) : new byte[1 + content.length];
-    if (!compresses) {
-      System.arraycopy(content, 0, body, 1, content.length);
+  private Extent addFrame(ByteBuffer content, boolean compresses) {
+    reserveOutput(Checksums.BYTES + 1 + Compressor.computeMaxBytes(content.remaining()));
+    int frameOffset = output.position();
+    int bodyOffset = frameOffset + Checksums.BYTES;
+    output.position(bodyOffset).put(compresses ? ArchiveFile.ZSTD_FRAME : ArchiveFile.PLAIN_FRAME);
+    if (compresses) {
+      compressor.compressInto(content, output);
+    } else {
+      output.put(content);
     }
-    body[0] = compresses ? ArchiveFile.ZSTD_FRAME : ArchiveFile.PLAIN_FRAME;
-    var extent = new Extent(writtenBytes + output.size(), Checksums.BYTES + body.length);
-    int checksum = Checksums.computeChecksum(ByteBuffer.wrap(body));
-    output.writeBytes(ByteBuffer.allocate(Checksums.BYTES).putInt(checksum).array());
-    output.writeBytes(body);
-    if (output.size() >= WRITEBACK_BYTES) {
+    ByteBuffer body = output.slice(bodyOffset, output.position() - bodyOffset);
+    output.putInt(frameOffset, Checksums.computeChecksum(body));
+    var extent = new Extent(writtenBytes + frameOffset, output.position() - frameOffset);
+    if (output.position() >= WRITEBACK_BYTES) {
       writeOutput();
     }
     return extent;
   }
 
+  private void reserveOutput(int byteCount) {
+    if (output.remaining() < byteCount) {
+      output = ByteBuffer.allocate(2 * output.position() + byteCount).put(output.flip());
+    }
+  }
+
   private void writeOutput() {
-    writeBytes(ByteBuffer.wrap(output.toByteArray()));
-    output.reset();
+    writeBytes(output.flip());
+    output.clear();
   }
 
   private void writeBytes(ByteBuffer bytes) {

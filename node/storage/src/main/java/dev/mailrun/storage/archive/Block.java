@@ -31,7 +31,12 @@ final class Block {
 
     /** Returns the rows, and starts the next block. */
     byte[] takeBytes() {
-      byte[] bytes = Arrays.copyOf(buffer.array(), buffer.position());
+      return Arrays.copyOf(buffer.array(), takeView().limit());
+    }
+
+    /** Returns the rows, which the next {@link #addRow} overwrites, and starts the next block. */
+    ByteBuffer takeView() {
+      ByteBuffer bytes = buffer.duplicate().flip();
       buffer.clear();
       return bytes;
     }

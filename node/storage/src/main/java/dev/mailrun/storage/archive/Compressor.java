@@ -3,7 +3,7 @@ package dev.mailrun.storage.archive;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.mailrun.engine.store.ArchiveRows;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 
 /** Compresses blocks and large values with zstd. One thread uses an instance at a time. */
 public final class Compressor implements AutoCloseable {
@@ -13,14 +13,22 @@ public final class Compressor implements AutoCloseable {
   private static final int LEVEL = 1;
 
   private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+  private ByteBuffer valueBuffer = ByteBuffer.allocate(0);
 
   /** Returns the stored form of a {@code value} of {@link ArchiveRows}. */
   byte[] compressValue(byte[] value) {
     if (value.length < MIN_VALUE_BYTES || !ArchiveRows.hasBody(value)) {
       return value;
     }
-    byte[] stored = compressBytes(value, ArchiveRows.HEADER_BYTES, ArchiveRows.HEADER_BYTES);
-    System.arraycopy(value, 0, stored, 0, ArchiveRows.HEADER_BYTES);
+    int offset = ArchiveRows.HEADER_BYTES;
+    int maxBytes = offset + computeMaxBytes(value.length - offset);
+    if (valueBuffer.capacity() < maxBytes) {
+      valueBuffer = ByteBuffer.allocate(maxBytes);
+    }
+    compressInto(
+        ByteBuffer.wrap(value).position(offset), valueBuffer.clear().put(value, 0, offset));
+    byte[] stored = new byte[valueBuffer.position()];
+    valueBuffer.get(0, stored);
     stored[0] = ArchiveRows.COMPRESSED;
     return stored;
   }
@@ -41,14 +49,22 @@ public final class Compressor implements AutoCloseable {
     return value;
   }
 
-  /** Compresses {@code source} from {@code sourceOffset} on, after {@code headerBytes} zeros. */
-  byte[] compressBytes(byte[] source, int sourceOffset, int headerBytes) {
-    int sourceBytes = source.length - sourceOffset;
-    int maxBytes = (int) Zstd.compressBound(sourceBytes);
-    byte[] target = new byte[headerBytes + maxBytes];
+  static int computeMaxBytes(int sourceBytes) {
+    return Math.toIntExact(Zstd.compressBound(sourceBytes));
+  }
+
+  /** Appends the compressed {@code source} to {@code target}. Both have an array from index 0. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  void compressInto(ByteBuffer source, ByteBuffer target) {
     int sizeBytes =
-        context.compressByteArray(target, headerBytes, maxBytes, source, sourceOffset, sourceBytes);
-    return Arrays.copyOf(target, headerBytes + sizeBytes);
+        context.compressByteArray(
+            target.array(),
+            target.position(),
+            target.remaining(),
+            source.array(),
+            source.position(),
+            source.remaining());
+    target.position(target.position() + sizeBytes);
   }
 
   static byte[] decompressBytes(byte[] source, int offset) {
