@@ -3,6 +3,7 @@ package dev.mailrun.storage.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -130,7 +132,8 @@ public final class FileSystemDisk implements Disk {
         file,
         () ->
             new FileIdentity(
-                (Long) Files.getAttribute(file, "unix:ino"), readNanos(file, "creationTime")));
+                (Long) Files.getAttribute(file, "unix:ino"),
+                getNanos(Files.readAttributes(file, "creationTime"), "creationTime")));
   }
 
   @Override
@@ -139,11 +142,14 @@ public final class FileSystemDisk implements Disk {
     return call(
         "stat",
         file,
-        () -> new FileTimes(readNanos(file, "lastModifiedTime"), readNanos(file, "unix:ctime")));
+        () -> {
+          Map<String, Object> times = Files.readAttributes(file, "unix:lastModifiedTime,ctime");
+          return new FileTimes(getNanos(times, "lastModifiedTime"), getNanos(times, "ctime"));
+        });
   }
 
-  private static long readNanos(Path file, String attribute) throws IOException {
-    return ((FileTime) Files.getAttribute(file, attribute)).to(TimeUnit.NANOSECONDS);
+  private static long getNanos(Map<String, Object> attributes, String name) {
+    return ((FileTime) requireNonNull(attributes.get(name))).to(TimeUnit.NANOSECONDS);
   }
 
   @Override
