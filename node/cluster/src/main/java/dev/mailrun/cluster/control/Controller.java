@@ -55,7 +55,7 @@ final class Controller {
   private final Map<String, Applicant> applicantsByName = new TreeMap<>();
   private final Set<Integer> bannedNodeIds = new TreeSet<>();
 
-  /** The version for which the last round found nothing to change. */
+  /** The version for which the last round found nothing to change or to wait for, or 0. */
   private long settledVersion;
 
   private boolean planning;
@@ -203,10 +203,15 @@ final class Controller {
     }
     // A round takes up to 100 ms at 1,000 nodes, and this loop also serves partitions.
     ClusterMap input = next;
+    // The planner postpones moves to a node until it has reported and caught up.
+    boolean isReady =
+        observations.loadKnown()
+            && observations.freeBytesByNodeId().size() >= countLiveNodes(map)
+            && !reports.hasCatchingUpNode();
     planning = true;
     environment.runBlocking(
         () -> Planner.plan(new Topology(input), observations),
-        plan -> finishRound(map, plan, observations));
+        plan -> finishRound(map, plan, observations, isReady));
   }
 
   private Observations collectObservations() {
@@ -225,17 +230,28 @@ final class Controller {
         reports.getTickCount());
   }
 
-  private void finishRound(ClusterMap base, ClusterMap plan, Observations observations) {
+  private void finishRound(
+      ClusterMap base, ClusterMap plan, Observations observations, boolean isReady) {
     planning = false;
     if (stopped || !canPropose() || history.getVersion() != base.getVersion()) {
       return;
     }
     if (!plan.equals(base)) {
       proposeMap(LoadTracker.recordRatios(plan, getTopology(), observations), () -> {});
-    } else if (observations.loadKnown()
-        && observations.freeBytesByNodeId().size() >= countLiveNodes(base)) {
-      settledVersion = base.getVersion();
+    } else {
+      settledVersion = isReady && isInSync(base, observations) ? base.getVersion() : 0;
     }
+  }
+
+  /** The planner moves no replica of a group that has a member out of sync. */
+  private static boolean isInSync(ClusterMap map, Observations observations) {
+    return map.getPartitionsList().stream()
+        .allMatch(
+            partition -> {
+              GroupReport report = observations.reportsByGroupId().get(partition.getId());
+              return report != null
+                  && report.getInSyncNodeIdsCount() >= partition.getReplicaNodeIdsCount();
+            });
   }
 
   /** After a forced recovery or a fork, the nodes' map may differ from the committed one. */

@@ -75,6 +75,11 @@ final class ReportTable {
         .collect(Collectors.toSet());
   }
 
+  boolean hasCatchingUpNode() {
+    return reportsByNodeId.values().stream()
+        .anyMatch(report -> report.getFitness() == Fitness.FITNESS_CATCHING_UP);
+  }
+
   Map<Integer, Integer> indexCapacityPercents() {
     return reportsByNodeId.values().stream()
         .filter(NodeReport::hasCapacityPercent)

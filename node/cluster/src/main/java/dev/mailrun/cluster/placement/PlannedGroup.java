@@ -22,6 +22,9 @@ final class PlannedGroup {
   /** Whether its move has taken far longer than its size explains. */
   boolean stalled;
 
+  /** A move that restores the spread waits for its destination. */
+  boolean awaitsFix;
+
   private final @Nullable GroupReport report;
 
   PlannedGroup(

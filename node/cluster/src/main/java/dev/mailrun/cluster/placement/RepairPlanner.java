@@ -133,8 +133,15 @@ final class RepairPlanner {
           .map(source -> findFix(group, source))
           .filter(Objects::nonNull)
           .findFirst()
-          .filter(move -> !move.destination().impaired && !move.destination().isBusyReceiving())
-          .ifPresent(this::startMove);
+          .ifPresent(this::startFix);
+    }
+  }
+
+  private void startFix(Move move) {
+    if (move.destination().impaired || move.destination().isBusyReceiving()) {
+      move.group().awaitsFix = true;
+    } else {
+      startMove(move);
     }
   }
 

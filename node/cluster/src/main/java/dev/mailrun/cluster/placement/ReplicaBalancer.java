@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves replicas from heavy nodes to light ones. Every move lowers the sum of squared weights, so
- * balancing ends. It never worsens a group's spread, and prefers nodes that are peers already.
+ * balancing ends. It never worsens a group's spread, and prefers nodes that are peers already. It
+ * skips a group that awaits a repair, which could move the same replica again.
  */
 final class ReplicaBalancer {
   /** Bounds a round: each search examines up to one candidate per replica in the cluster. */
@@ -90,7 +91,8 @@ final class ReplicaBalancer {
 
   private void considerMove(PlannedGroup partition, PlannedNode source, PlannedNode destination) {
     var move = new Move(partition, source, destination);
-    if (computeGap(move) > PlacementRules.MIN_GAP_RATIO * partition.weight
+    if (!partition.awaitsFix
+        && computeGap(move) > PlacementRules.MIN_GAP_RATIO * partition.weight
         && !destination.isBusyReceiving()
         && !destination.impaired
         && destination.hasRoomFor(partition)

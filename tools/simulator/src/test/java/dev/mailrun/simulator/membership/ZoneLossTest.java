@@ -42,6 +42,8 @@ class ZoneLossTest {
     cluster.runSeconds(30);
     zone.forEach(MemberNode::start);
     cluster.waitUntilSettled();
+    long settledVersion = cluster.getMap().getVersion();
     cluster.verifyKeys();
+    assertThat(cluster.getMap().getVersion()).isEqualTo(settledVersion);
   }
 }
