@@ -111,6 +111,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The load generator](load-generator.md)
 - [Benchmarking long runs](long-workloads.md)
 - [The aged benchmark](aged-benchmark.md)
+- [The store on an aged cluster: streams, cleaning and the page cache](aged-store.md)
 - [Workloads other than shipments](other-workloads.md)
 - [Traffic that the product was not tuned to](traffic-mixes.md)
 - [CPU per send on three nodes of two cores](cpu-per-send.md)

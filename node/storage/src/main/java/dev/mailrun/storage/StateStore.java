@@ -39,11 +39,22 @@ public interface StateStore extends KeyValueReader, AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns whether reads of runs miss the page cache, so that other files should not take it. It
+   * does not block.
+   */
+  default boolean isPageCacheTooSmall() {
+    return false;
+  }
+
   /** Returns a view of the current contents. */
   Snapshot openSnapshot();
 
   /** Returns the share of the store's files, with their garbage, that {@code slots} take. */
   long estimateSizeBytes(SlotRange slots);
+
+  /** Reports the size of the files of a store that wraps this one. It does not block. */
+  default void setWrapperSizeBytes(long sizeBytes) {}
 
   /** Starts to free the disk space of all flushed deletions in the background, at any cost. */
   default void reclaimSpace() {}

@@ -44,6 +44,7 @@ public final class WriteBatch {
   private long sizeBytes;
   private boolean compressionAllowed;
   private boolean fromScan;
+  private boolean fromLeader;
 
   public void put(Table table, byte[] key, byte[] value) {
     add(new Mutation(table, key, value));
@@ -66,6 +67,16 @@ public final class WriteBatch {
 
   public boolean isFromScan() {
     return fromScan;
+  }
+
+  /** States that this replica follows, so it reads the rows only if it becomes the leader. */
+  public WriteBatch markFromLeader() {
+    fromLeader = true;
+    return this;
+  }
+
+  public boolean isFromLeader() {
+    return fromLeader;
   }
 
   /** States that every replica can read what {@link #compressRecords} produces. */
@@ -100,6 +111,7 @@ public final class WriteBatch {
     var copy = new WriteBatch();
     copy.compressionAllowed = compressionAllowed;
     copy.fromScan = fromScan;
+    copy.fromLeader = fromLeader;
     for (Mutation mutation : mutations) {
       if (!isExcluded.test(mutation)) {
         copy.add(mutation);

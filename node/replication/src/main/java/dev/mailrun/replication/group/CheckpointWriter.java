@@ -101,7 +101,7 @@ public final class CheckpointWriter {
     for (Checkpoint later : checkpoints.subList(1, checkpoints.size())) {
       RowCodec.decode(later.getRows()).getMutations().forEach(batch::add);
     }
-    return batch;
+    return batch.markFromLeader();
   }
 
   private static Checkpoint.Builder createCheckpoint(

@@ -81,6 +81,7 @@ public final class LogTruncator {
         () -> {
           flushing = false;
           flushCount++;
+          context.wal.setEvictsPages(context.environment.store().isPageCacheTooSmall());
           completions.forEach(Runnable::run);
           truncate();
         });

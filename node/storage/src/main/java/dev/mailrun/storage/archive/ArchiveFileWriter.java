@@ -14,7 +14,7 @@ final class ArchiveFileWriter {
   /** An fsync of the Raft log waits behind whatever the disk has queued. */
   private static final int WRITEBACK_BYTES = 256 << 10;
 
-  /** A copy would otherwise displace the pages of live runs, and end with one long fsync. */
+  /** A large file would otherwise displace the pages of live runs, and end with one long fsync. */
   private static final int EVICTION_BYTES = 4 << 20;
 
   private static final int INDEX_BLOCK_DIVISOR = 2;
@@ -37,10 +37,13 @@ final class ArchiveFileWriter {
   private long lastHash;
   private long keyCount;
   private int compressedValueBytes;
+  private boolean evictsPages;
   private boolean isClosed;
 
   /** {@code maxKeyCount} sizes the filter. More keys only make it less selective. */
-  ArchiveFileWriter(Disk disk, FileKind kind, long id, long maxKeyCount, int blockBytes) {
+  ArchiveFileWriter(
+      Disk disk, FileKind kind, long id, long maxKeyCount, int blockBytes, boolean evictsPages) {
+    this.evictsPages = evictsPages;
     this.disk = disk;
     this.kind = kind;
     this.id = id;
@@ -76,17 +79,13 @@ final class ArchiveFileWriter {
     for (int row = 0; row < block.getRowCount(); row++) {
       recordRow(block.getKey(row), block.getValueTime(row), block.getValueLength(row));
     }
+    evictsPages = true;
     var extent = new Extent(writtenBytes + output.position(), frame.length);
     reserveOutput(frame.length);
     output.put(frame);
     addIndexRow(extent);
     if (output.position() >= WRITEBACK_BYTES) {
       writeOutput();
-    }
-    if (writtenBytes - evictedBytes >= EVICTION_BYTES) {
-      file.sync();
-      file.evictPages(evictedBytes, Math.toIntExact(writtenBytes - evictedBytes));
-      evictedBytes = writtenBytes;
     }
     return true;
   }
@@ -127,7 +126,7 @@ final class ArchiveFileWriter {
     writeBytes(filterBytes);
     writeBytes(
         new Footer(id, keyCount, rootExtent, summaryExtent, filterExtent, filterChecksum).encode());
-    file.sync();
+    syncFile();
     closeFile();
     disk.syncDirectory(ArchiveStore.DIRECTORY);
     return ArchiveFile.open(disk, kind, id);
@@ -193,6 +192,17 @@ final class ArchiveFileWriter {
   private void writeOutput() {
     writeBytes(output.flip());
     output.clear();
+    if (evictsPages && writtenBytes - evictedBytes >= EVICTION_BYTES) {
+      syncFile();
+    }
+  }
+
+  private void syncFile() {
+    file.sync();
+    if (evictsPages) {
+      file.evictPages(evictedBytes, Math.toIntExact(writtenBytes - evictedBytes));
+      evictedBytes = writtenBytes;
+    }
   }
 
   private void writeBytes(ByteBuffer bytes) {

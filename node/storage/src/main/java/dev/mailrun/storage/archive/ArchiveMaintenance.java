@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -26,6 +27,7 @@ final class ArchiveMaintenance {
   private final ArchiveSettings settings;
   private final MergePolicy policy;
   private final LongSupplier fileIds;
+  private final BooleanSupplier evictsPages;
   private final Consumer<Runnable> changeState;
   private final Consumer<ArchiveFile> retireFile;
   private final List<Merge> merges = new ArrayList<>();
@@ -33,6 +35,7 @@ final class ArchiveMaintenance {
   /**
    * Creates an instance without a merge in progress.
    *
+   * @param evictsPages returns whether a new file should leave the page cache as it is written
    * @param changeState runs a change of {@code state} while no other thread makes one
    * @param retireFile receives a file after the manifest has dropped it
    */
@@ -41,6 +44,7 @@ final class ArchiveMaintenance {
       Disk disk,
       ArchiveSettings settings,
       LongSupplier fileIds,
+      BooleanSupplier evictsPages,
       Consumer<Runnable> changeState,
       Consumer<ArchiveFile> retireFile) {
     this.state = state;
@@ -48,13 +52,19 @@ final class ArchiveMaintenance {
     this.settings = settings;
     this.policy = new MergePolicy(settings);
     this.fileIds = fileIds;
+    this.evictsPages = evictsPages;
     this.changeState = changeState;
     this.retireFile = retireFile;
   }
 
   ArchiveFileWriter createWriter(FileKind kind, long maxKeyCount) {
     return new ArchiveFileWriter(
-        disk, kind, fileIds.getAsLong(), maxKeyCount, settings.blockBytes());
+        disk,
+        kind,
+        fileIds.getAsLong(),
+        maxKeyCount,
+        settings.blockBytes(),
+        evictsPages.getAsBoolean());
   }
 
   /**

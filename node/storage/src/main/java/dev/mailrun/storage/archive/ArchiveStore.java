@@ -131,6 +131,7 @@ public class ArchiveStore implements StateStore {
             disk,
             settings,
             random::nextLong,
+            inner::isPageCacheTooSmall,
             change -> runLocked(writeLock, change),
             retiredFiles::add);
     isMaintenanceDue = state.getLatest().sequence() > 0;
@@ -293,6 +294,7 @@ public class ArchiveStore implements StateStore {
       isDiskNearlyFull = false;
     }
     List<ArchiveFile> droppedFiles = List.copyOf(retiredFiles);
+    inner.setWrapperSizeBytes(getFileBytes());
     inner.flush();
     if (!droppedFiles.isEmpty()) {
       deleteUnusedFiles(droppedFiles);
@@ -352,6 +354,11 @@ public class ArchiveStore implements StateStore {
         .flatMap(snapshot -> snapshot.version.streamFiles())
         .map(live -> live.file)
         .collect(toSet());
+  }
+
+  @Override
+  public boolean isPageCacheTooSmall() {
+    return inner.isPageCacheTooSmall();
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class MemoryDisk implements Disk {
   private boolean syncsFail;
   private boolean missesCache;
   private int processGeneration;
+  private long evictionCount;
 
   public MemoryDisk() {
     directories.put("", new Directory());
@@ -88,6 +89,11 @@ public final class MemoryDisk implements Disk {
   /** Fails the writes that would grow the files beyond {@code capacityBytes} in total. */
   public synchronized void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns the number of ranges that were evicted from the page cache. */
+  public synchronized long getEvictionCount() {
+    return evictionCount;
   }
 
   /** Corrupts one bit, 0 to 7, of the byte at {@code offset}. */
@@ -375,6 +381,13 @@ public final class MemoryDisk implements Disk {
         file.write(Math.toIntExact(offset), buffer);
         lastTimestamp++;
         file.setTimes(new FileTimes(lastTimestamp, lastTimestamp));
+      }
+    }
+
+    @Override
+    public void evictPages(long offset, int sizeBytes) {
+      synchronized (MemoryDisk.this) {
+        evictionCount++;
       }
     }
 

@@ -21,8 +21,11 @@ final class BatchRouter {
   /** Bounds the entries that a cursor sorts, and the duration of a rebuild of a shard's table. */
   private static final int MAX_SHARD_ENTRY_BYTES = 1 << 20;
 
-  /** Items are admitted while the index is below this part of its limit. The rest is for runs. */
-  private static final int ITEM_DIVISOR = 2;
+  /**
+   * Items are admitted below this fraction of the log's limits. It is below the threshold at which
+   * the cleaner evicts them, so that only further runs cause an item to be written twice.
+   */
+  private static final double ITEM_THRESHOLD = 0.85;
 
   /**
    * The lookups of a batch in the ordered store that may read the disk. They fill its cache of
@@ -71,6 +74,7 @@ final class BatchRouter {
   private final RecordLogSettings settings;
   private int blockingLookupCount;
   private boolean isBatchFromScan;
+  private RecordStream runStream = RecordStream.LED_RUNS;
   private final Map<ByteBuffer, Change> changesByKey = new LinkedHashMap<>();
 
   /** {@code store} reads both, for the rare mutation that needs the stored record. */
@@ -84,6 +88,10 @@ final class BatchRouter {
   void routeBatch(WriteBatch batch) {
     blockingLookupCount = 0;
     isBatchFromScan = batch.isFromScan();
+    runStream =
+        isBatchFromScan || batch.isFromLeader()
+            ? RecordStream.FOLLOWED_RUNS
+            : RecordStream.LED_RUNS;
     List<Mutation> recordMutations = new ArrayList<>();
     List<Mutation> otherMutations = new ArrayList<>();
     for (Mutation mutation : batch.getMutations()) {
@@ -170,7 +178,12 @@ final class BatchRouter {
       if (change.previous == null && !isNewRun && mayBeInOrderedStore(table, key)) {
         orderedBatch.delete(table, key);
       }
-      log.putRecord(change.previous, mutation, change.listingKey, change.dueKey);
+      log.putRecord(
+          RecordStream.forTable(table, runStream),
+          change.previous,
+          mutation,
+          change.listingKey,
+          change.dueKey);
       return;
     }
     if (!mutation.isDelete() || change.previous == null) {
@@ -207,8 +220,7 @@ final class BatchRouter {
     boolean isEligible =
         table == Table.RUNS ? !mayBeClosed(change) : valueBytes >= settings.minItemBytes();
     return isEligible
-        && log.index.getEntryBytes()
-            < settings.getMaxEntryBytes() / (table == Table.RUNS ? 1 : ITEM_DIVISOR)
+        && log.computeLimitUsage() < (table == Table.RUNS ? 1 : ITEM_THRESHOLD)
         && log.index.getEntryBytes(LogKeys.decodeShard(change.key)) < MAX_SHARD_ENTRY_BYTES;
   }
 }

@@ -150,10 +150,10 @@ final class IndexLoader {
     buffer.clear();
   }
 
-  /** Returns an entry whose key has the right length, but only zeros. */
+  /** Returns an entry whose key has the right length and shard, and otherwise zeros. */
   private RecordEntry readEntry(ByteBuffer entries, int offset) {
     byte[] key = keysByLength[entries.getChar(offset + RecordEntry.KEY_LENGTH_OFFSET)];
-
+    entries.get(offset + RecordEntry.KEY_OFFSET, key, 0, Character.BYTES);
     return RecordEntry.readFrom(entries, offset, key);
   }
 

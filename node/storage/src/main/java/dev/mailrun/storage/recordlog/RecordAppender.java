@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.storage.disk.Checksums;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class RecordAppender {
 
   private final RecordManifest manifest;
   private final int segmentBytes;
+  private final IntConsumer onSealed;
   private final int blockBytes;
   private final ByteBuffer encodedEntry =
       ByteBuffer.allocate(RecordEntry.KEY_OFFSET + RecordEntry.MAX_KEY_BYTES);
@@ -36,8 +38,15 @@ final class RecordAppender {
   private boolean hasUnsyncedBytes;
   private @Nullable RecordSegment segment;
 
-  /** Continues {@code segment}, unless it is null. */
-  RecordAppender(RecordManifest manifest, int segmentBytes, @Nullable RecordSegment segment) {
+  /**
+   * Continues {@code segment}, unless it is null. {@code onSealed} gets each synced segment's ID.
+   */
+  RecordAppender(
+      RecordManifest manifest,
+      int segmentBytes,
+      @Nullable RecordSegment segment,
+      IntConsumer onSealed) {
+    this.onSealed = onSealed;
     this.manifest = manifest;
     this.segmentBytes = segmentBytes;
     this.blockBytes = Math.min(MAX_BLOCK_BYTES, Math.ceilDiv(segmentBytes, BLOCKS_PER_BUFFER));
@@ -88,6 +97,7 @@ final class RecordAppender {
     ByteBuffer summary = target.seal();
     appendBytes(target, summary.array(), 0, summary.limit());
     syncRecords();
+    onSealed.accept(target.id);
     segment = null;
     bufferOffset = 0;
     bufferedBytes = 0;

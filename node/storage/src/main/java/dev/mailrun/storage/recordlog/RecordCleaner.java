@@ -15,6 +15,15 @@ final class RecordCleaner {
   /** The garbage that is allowed, as a fraction of the live data of the whole store. */
   private static final double GARBAGE_RATIO = 0.5;
 
+  /**
+   * The archive counts as at most this multiple of the log's live records. More garbage would save
+   * few copies, and a start reads the summaries of all segments.
+   */
+  private static final int MAX_ARCHIVE_RATIO = 2;
+
+  /** Garbage fills the log up to this fraction of its segments, so that it causes no eviction. */
+  private static final double MAX_SEGMENT_USAGE = 0.8;
+
   /** The least garbage that is allowed, which saves a small store most of its cleaning. */
   private static final int MIN_GARBAGE_SEGMENTS = 16;
 
@@ -31,6 +40,7 @@ final class RecordCleaner {
   private final RecordLog log;
   private final RecordLogSettings settings;
   private volatile long orderedStoreBytes;
+  private volatile long archiveBytes;
   private volatile long freeDiskBytes = Long.MAX_VALUE;
   private @Nullable RecordSegment victim;
   private long[] locations = {};
@@ -42,7 +52,8 @@ final class RecordCleaner {
   }
 
   /** May be called from any thread. */
-  void setDiskUsage(long orderedStoreBytes, long freeDiskBytes) {
+  void setDiskUsage(long orderedStoreBytes, long archiveBytes, long freeDiskBytes) {
+    this.archiveBytes = archiveBytes;
     this.orderedStoreBytes = orderedStoreBytes;
     this.freeDiskBytes = freeDiskBytes;
   }
@@ -121,27 +132,33 @@ final class RecordCleaner {
     if (hasExcessGarbage()) {
       return this::computeBenefitPerCost;
     }
-    return isEvictionDue() ? this::getAge : null;
+    return isEvictionDue() ? this::computeEvictionPriority : null;
   }
 
-  /** The rule of Rosenblum and Ousterhout: an old segment is unlikely to empty by itself. */
+  /**
+   * Assumes that the records keep becoming obsolete at the rate that the segment's age and live
+   * fraction show. Then a given amount of garbage takes the fewest copies if all segments are
+   * cleaned at the same value of this function. journal/aged-store.md derives it.
+   */
   private double computeBenefitPerCost(RecordSegment segment) {
     double liveFraction = (double) segment.getLiveBytes() / segment.getSizeBytes();
-    return (1 - liveFraction) * getAge(segment) / (1 + liveFraction);
+    return liveFraction == 1
+        ? 0
+        : getAge(segment)
+            * ((1 - liveFraction) / (liveFraction * -StrictMath.log(liveFraction)) - 1);
   }
 
   private double getAge(RecordSegment segment) {
     return log.manifest.getNextSegmentId() - segment.id;
   }
 
-  double computeLimitUsage() {
-    return Math.max(
-        (double) log.index.getEntryBytes() / (double) settings.getMaxEntryBytes(),
-        (double) log.manifest.getSegments().size() / settings.maxSegmentCount());
+  /** Items leave before runs, which are read and written far more often. */
+  private double computeEvictionPriority(RecordSegment segment) {
+    return getAge(segment) + (segment.hasItems() ? log.manifest.getNextSegmentId() : 0);
   }
 
   private boolean isEvictionDue() {
-    return computeLimitUsage() > EVICTION_THRESHOLD;
+    return log.computeLimitUsage() > EVICTION_THRESHOLD;
   }
 
   private boolean hasExcessGarbage() {
@@ -157,11 +174,18 @@ final class RecordCleaner {
     }
     double allowedBytes =
         Math.max(
-            GARBAGE_RATIO * (liveBytes + orderedStoreBytes),
+            GARBAGE_RATIO
+                * (liveBytes
+                    + orderedStoreBytes
+                    + Math.min(archiveBytes, MAX_ARCHIVE_RATIO * liveBytes)),
             (double) MIN_GARBAGE_SEGMENTS * settings.segmentBytes());
+    double availableBytes =
+        Math.min(
+            freeDiskBytes / 2.0,
+            MAX_SEGMENT_USAGE * settings.maxSegmentCount() * settings.segmentBytes() - liveBytes);
     return garbageBytes - settings.segmentBytes()
         > Math.clamp(
-            Math.min(allowedBytes, freeDiskBytes / 2.0),
+            Math.min(allowedBytes, availableBytes),
             MIN_LOG_GARBAGE_RATIO * liveBytes,
             MAX_LOG_GARBAGE_RATIO * liveBytes);
   }

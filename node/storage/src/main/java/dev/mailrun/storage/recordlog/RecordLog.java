@@ -1,5 +1,7 @@
 package dev.mailrun.storage.recordlog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
@@ -9,11 +11,13 @@ import dev.mailrun.storage.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +29,10 @@ final class RecordLog implements AutoCloseable {
   final RecordManifest manifest;
   final RecordIndex index;
   final IndexKeyCodec keyCodec;
+  final PageCachePolicy cachePolicy = new PageCachePolicy();
   private final StateStore ordered;
-  private final RecordAppender hotAppender;
-
-  /** Items, and runs that outlive a segment, rarely change. Apart, they need little cleaning. */
-  private final RecordAppender coldAppender;
+  private final RecordLogSettings settings;
+  private final Map<RecordStream, RecordAppender> appenders = new EnumMap<>(RecordStream.class);
 
   /** Held while the ordered store and the index may disagree. */
   private final Object commitLock = new Object();
@@ -53,7 +56,8 @@ final class RecordLog implements AutoCloseable {
   private WriteBatch orderedBatch = new WriteBatch();
 
   /** Recovers the log that {@code ordered} describes, all of whose writes must be durable. */
-  RecordLog(StateStore ordered, Disk disk, int segmentBytes, RandomGenerator random) {
+  RecordLog(StateStore ordered, Disk disk, RecordLogSettings settings, RandomGenerator random) {
+    this.settings = settings;
     this.ordered = ordered;
     keyCodec = new IndexKeyCodec(ordered);
     manifest = new RecordManifest(ordered, disk, random);
@@ -63,14 +67,26 @@ final class RecordLog implements AutoCloseable {
       IndexLoader.loadSegments(index, List.copyOf(manifest.getSegments()));
       var tails = new ArrayDeque<>(manifest.getSegments());
       tails.removeIf(RecordSegment::isSealed);
-      hotAppender = new RecordAppender(manifest, segmentBytes, tails.pollLast());
-      coldAppender = new RecordAppender(manifest, segmentBytes, tails.pollLast());
+      for (RecordStream stream : RecordStream.values()) {
+        IntConsumer onSealed =
+            stream == RecordStream.LED_RUNS ? _ -> {} : cachePolicy::addUnreadSegment;
+        appenders.put(
+            stream,
+            new RecordAppender(manifest, settings.segmentBytes(), tails.pollLast(), onSealed));
+      }
       committedSegmentCount = manifest.getNextSegmentId();
       finishDeletion(manifest.getRecoveredDeletedSlots());
     } catch (RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  /** Returns the used fraction of the index's memory or of the segment count, if that is higher. */
+  double computeLimitUsage() {
+    return Math.max(
+        (double) index.getEntryBytes() / (double) settings.getMaxEntryBytes(),
+        (double) manifest.getSegments().size() / settings.maxSegmentCount());
   }
 
   /** Returns the mutations that the next commit gives to the ordered store. */
@@ -82,18 +98,23 @@ final class RecordLog implements AutoCloseable {
    * Appends the value of {@code put}, which has a log key. It replaces that of {@code previous}
    * unless that is null.
    */
-  void putRecord(@Nullable RecordEntry previous, Mutation put, long listingKey, long dueKey) {
+  void putRecord(
+      RecordStream stream,
+      @Nullable RecordEntry previous,
+      Mutation put,
+      long listingKey,
+      long dueKey) {
     if (previous != null) {
       manifest.markObsolete(previous);
     }
-    RecordAppender target = put.table() == Table.RUNS ? hotAppender : coldAppender;
-    addEntry(target.appendRecord(put, listingKey, dueKey));
+    RecordEntry entry = requireNonNull(appenders.get(stream)).appendRecord(put, listingKey, dueKey);
+    (put.table() == Table.RUNS ? addedRunEntries : addedItemEntries).add(entry);
   }
 
   void moveRecord(RecordEntry entry, byte[] value) {
-    manifest.markObsolete(entry);
     var put = new Mutation(LogKeys.decodeTable(entry.key()), entry.key(), value);
-    addEntry(coldAppender.appendRecord(put, entry.listingKey(), entry.dueKey()));
+    RecordStream stream = RecordStream.forTable(put.table(), RecordStream.IDLE_RUNS);
+    putRecord(stream, entry, put, entry.listingKey(), entry.dueKey());
   }
 
   void removeRecord(RecordEntry entry) {
@@ -119,8 +140,7 @@ final class RecordLog implements AutoCloseable {
   }
 
   void commitChanges() {
-    hotAppender.syncRecords();
-    coldAppender.syncRecords();
+    appenders.values().forEach(RecordAppender::syncRecords);
     synchronized (commitLock) {
       indexEntries(addedRunEntries);
       synchronized (itemCommitLock) {
@@ -185,11 +205,6 @@ final class RecordLog implements AutoCloseable {
     manifest.files.close();
   }
 
-  private void addEntry(RecordEntry entry) {
-    (LogKeys.decodeTable(entry.key()) == Table.RUNS ? addedRunEntries : addedItemEntries)
-        .add(entry);
-  }
-
   private void indexEntries(List<RecordEntry> entries) {
     index.forEachPrefetched(
         entries, RecordEntry::key, entry -> index.replaceEntry(entry.key(), entry));
@@ -205,6 +220,7 @@ final class RecordLog implements AutoCloseable {
     index.forEachPrefetched(removedKeys, key -> key, key -> index.replaceEntry(key, null));
     finishDeletion(deletedSlots);
     for (int id : droppedIds) {
+      cachePolicy.addUnreadSegment(id);
       readersByDroppedId.put(id, snapshots.stream().filter(view -> view.mayRead(id)).toList());
     }
     committedSegmentCount = manifest.getNextSegmentId();

@@ -80,6 +80,7 @@ public class RecordLogStore implements StateStore {
   private volatile boolean cleaningDue;
   private volatile double limitUsage;
   private volatile long totalSegmentBytes;
+  private volatile long wrapperSizeBytes;
   private long cleaningBudgetBytes;
 
   private @Nullable RuntimeException failure;
@@ -94,7 +95,7 @@ public class RecordLogStore implements StateStore {
     this.ordered = ordered;
     this.settings = settings;
 
-    log = new RecordLog(ordered, disk, settings.segmentBytes(), random);
+    log = new RecordLog(ordered, disk, settings, random);
     files = log.manifest.files;
     router = new BatchRouter(log, ordered, this, settings);
     cleaner = new RecordCleaner(log, settings);
@@ -136,7 +137,7 @@ public class RecordLogStore implements StateStore {
             cleaner.cleanLog(cleaningBudgetBytes);
             cleaningBudgetBytes = 0;
           }
-          limitUsage = cleaner.computeLimitUsage();
+          limitUsage = log.computeLimitUsage();
           cleaningDue = cleaner.isDue();
         });
   }
@@ -157,7 +158,7 @@ public class RecordLogStore implements StateStore {
   public void flush() {
     long writtenBytes = unflushedBytes.getAndSet(0);
     long freeBytes = files.getFreeBytes();
-    cleaner.setDiskUsage(ordered.estimateSizeBytes(SlotRange.ALL), freeBytes);
+    cleaner.setDiskUsage(ordered.estimateSizeBytes(SlotRange.ALL), wrapperSizeBytes, freeBytes);
     cleaningDue = true;
     for (long budgetBytes = settings.segmentBytes() - CLEANING_RATIO * writtenBytes;
         budgetBytes > 0 && cleaningDue;
@@ -165,6 +166,7 @@ public class RecordLogStore implements StateStore {
       runExclusively(() -> cleaningDue = cleaner.cleanLog(getCleaningStepBytes()));
     }
     List<Integer> unusedSegmentIds = log.listUnusedSegmentIds();
+    log.cachePolicy.evictSegments(files);
     ordered.flush();
     if (!unusedSegmentIds.isEmpty()) {
       waitForReads();
@@ -181,6 +183,11 @@ public class RecordLogStore implements StateStore {
    */
   public double getLimitUsage() {
     return limitUsage;
+  }
+
+  @Override
+  public boolean isPageCacheTooSmall() {
+    return log.cachePolicy.isCacheTooSmall();
   }
 
   @Override
@@ -240,6 +247,11 @@ public class RecordLogStore implements StateStore {
   }
 
   @Override
+  public void setWrapperSizeBytes(long sizeBytes) {
+    wrapperSizeBytes = sizeBytes;
+  }
+
+  @Override
   public void reclaimSpace() {
     ordered.reclaimSpace();
   }
@@ -275,6 +287,7 @@ public class RecordLogStore implements StateStore {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private byte @Nullable [] readFromLog(Table table, byte[] key, boolean mayBlock) {
     byte[] logKey = LogKeys.encodeKey(table, key);
     if (logKey == null) {
@@ -291,9 +304,14 @@ public class RecordLogStore implements StateStore {
       if (entry == null) {
         return null;
       }
-      return mayBlock
-          ? files.readValue(entry)
-          : files.getFile(entry.segmentId()).readCachedValue(entry.location());
+      if (mayBlock) {
+        return files.readValue(entry);
+      }
+      byte[] value = files.getFile(entry.segmentId()).readCachedValue(entry.location());
+      if (table == Table.RUNS) {
+        log.cachePolicy.countRunRead(value != UNCACHED);
+      }
+      return value;
     } finally {
       lock.unlock();
     }

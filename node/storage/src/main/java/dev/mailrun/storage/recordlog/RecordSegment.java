@@ -2,6 +2,7 @@ package dev.mailrun.storage.recordlog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.storage.disk.Checksums;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -32,6 +33,7 @@ final class RecordSegment {
   private int dataChecksum;
 
   private int liveBytes;
+  private int liveItemCount;
 
   RecordSegment(int id, SegmentFile file) {
     this.id = id;
@@ -138,6 +140,10 @@ final class RecordSegment {
     return liveBytes;
   }
 
+  boolean hasItems() {
+    return liveItemCount > 0;
+  }
+
   private void addScannedRecord(RecordEntry entry, int checksum) {
     ByteBuffer encodedEntry = ByteBuffer.allocate(entry.getEncodedBytes());
     entry.writeTo(encodedEntry, 0);
@@ -154,6 +160,7 @@ final class RecordSegment {
   /** Adds a live entry to the totals, or subtracts it if {@code sign} is -1. */
   void countEntry(RecordEntry entry, int sign) {
     liveBytes += sign * (entry.getStoredBytes() + entry.getEncodedBytes());
+    liveItemCount += LogKeys.decodeTable(entry.key()) == Table.RUNS ? 0 : sign;
   }
 
   private ByteBuffer readSummary(ByteBuffer buffer) {

@@ -80,6 +80,14 @@ final class SegmentFiles implements AutoCloseable {
     spareFiles.add(requireNonNull(filesBySegmentId.remove(segmentId)));
   }
 
+  /** Removes the file of a segment from the page cache, unless it has been released. */
+  void evictPages(int segmentId) {
+    SegmentFile file = filesBySegmentId.get(segmentId);
+    if (file != null) {
+      file.handle.evictPages(0, Integer.MAX_VALUE);
+    }
+  }
+
   boolean hasSpareFiles() {
     return !spareFiles.isEmpty();
   }

@@ -201,16 +201,19 @@ public final class RocksStateStore implements StateStore {
   public byte @Nullable [] getIfCached(Table table, byte[] key) {
     ColumnFamilyHandle family = families.get(ColumnFamilies.findFamily(table, key));
     byte[] storedKey = StoreKeys.encodeKey(table, key);
-    return guard.call(() -> isKnownAbsent(family, storedKey)) ? null : UNCACHED;
+    // A run is looked up to read it, and an item to confirm that it is new.
+    boolean isLikelyStored = table != Table.OVERFLOW && table != Table.PAYLOADS;
+    return guard.call(() -> isKnownAbsent(family, storedKey, isLikelyStored)) ? null : UNCACHED;
   }
 
   /**
-   * {@code keyMayExist} also returns false after an error, so a read confirms it. That read alone
-   * would throw an exception for each block that is not cached.
+   * The read throws an exception for a block that is not cached. {@code keyMayExist} avoids that
+   * for a stored key, but cannot replace the read, because it also returns false after an error.
    */
-  private boolean isKnownAbsent(ColumnFamilyHandle family, byte[] storedKey) {
+  private boolean isKnownAbsent(
+      ColumnFamilyHandle family, byte[] storedKey, boolean isLikelyStored) {
     try {
-      return !database.keyMayExist(family, options.read, storedKey, null)
+      return !(isLikelyStored && database.keyMayExist(family, options.read, storedKey, null))
           && database.get(family, options.cachedRead, storedKey) == null;
     } catch (RocksDBException e) {
       // The caller's blocking read reports the error, unless it was an eviction from the cache.

@@ -39,6 +39,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final ConcurrentNavigableMap<Long, WalSegment> segments = new ConcurrentSkipListMap<>();
   private volatile long startPosition;
   private volatile long endPosition;
+  private volatile boolean evictsPages;
   private WalSegment activeSegment;
   private long activeFileBytes;
   private int nonce;
@@ -162,6 +163,14 @@ public final class WriteAheadLog implements AutoCloseable {
     writable = true;
   }
 
+  /**
+   * Selects whether a segment leaves the page cache once it is sealed. Only a restart and a
+   * follower that lags read it then. Any thread may call this.
+   */
+  public void setEvictsPages(boolean evictsPages) {
+    this.evictsPages = evictsPages;
+  }
+
   /** Frees the disk space of all but two spare segments. The writing thread calls it. */
   public void trimSpareSegments() {
     spares.trimTo(2);
@@ -236,6 +245,9 @@ public final class WriteAheadLog implements AutoCloseable {
     activeFileBytes = activeSegment.file().getSize();
     previous.writeHeader(sealedHeader);
     previous.file().sync();
+    if (evictsPages) {
+      previous.file().evictPages(0, settings.segmentBytes());
+    }
     spares.replenish();
   }
 

@@ -17,6 +17,8 @@ import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.MemoryDisk;
+import dev.mailrun.storage.recordlog.RecordLogSettings;
+import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -381,6 +383,28 @@ class ArchiveStoreTest {
     }
 
     assertThat(listFiles()).hasSizeLessThan(fileCount + 150);
+  }
+
+  @Test
+  void newFilesLeaveThePageCacheOnlyWhileRunsMissIt() {
+    store.close();
+    var settings = new RecordLogSettings(1 << 16, Integer.MAX_VALUE, Long.MAX_VALUE, 100);
+    store =
+        new ArchiveStore(new RecordLogStore(inner, disk, settings, random), disk, SMALL, random);
+    var batch = new WriteBatch();
+    batch.put(Table.RUNS, createRunKey(0), new byte[1]);
+    store.write(batch);
+    writeRuns(1, 100);
+    flushUntilIdle();
+    assertThat(disk.getEvictionCount()).isZero();
+
+    // Every other read of this disk misses the cache.
+    IntStream.range(0, 2_000).forEach(_ -> store.getIfCached(Table.RUNS, createRunKey(0)));
+    store.flush();
+    writeRuns(101, 100);
+    flushUntilIdle();
+
+    assertThat(disk.getEvictionCount()).isPositive();
   }
 
   @Test

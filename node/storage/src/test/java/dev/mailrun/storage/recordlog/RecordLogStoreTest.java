@@ -95,7 +95,7 @@ class RecordLogStoreTest extends StateStoreContract {
         WriteBatch batch = createRandomBatch(expected);
         expected.write(batch);
         expected.flush();
-        store.write(batch);
+        store.write(step % 2 == 0 ? batch : batch.markFromLeader());
       }
       if (random.nextInt(5) == 0) {
         store.flush();
@@ -302,6 +302,85 @@ class RecordLogStoreTest extends StateStoreContract {
         assertThat(getLogBytes()).isLessThan(2 * liveBytes);
       }
     }
+  }
+
+  @Test
+  void archiveCountsTowardsTheAllowedGarbage() {
+    StateStore store = createFragmentedStore();
+    long logBytes = getLogBytes();
+    store.setWrapperSizeBytes(10 * logBytes);
+    store.flush();
+    for (int step = 0; step < 2000; step++) {
+      putRun(store, random.nextInt(2000), 2);
+    }
+    IntStream.range(0, 200).forEach(_ -> store.flush());
+    assertThat(getLogBytes()).isGreaterThan(logBytes * 13 / 10);
+
+    store.setWrapperSizeBytes(0);
+    IntStream.range(0, 200).forEach(_ -> store.flush());
+    assertThat(getLogBytes()).isLessThan(logBytes * 11 / 10);
+  }
+
+  @Test
+  void garbageDoesNotExhaustTheSegments() {
+    // The live records take about 140 segments.
+    StateStore store = openStore(new RecordLogSettings(SEGMENT_BYTES, 250, Long.MAX_VALUE, 100));
+    store.setWrapperSizeBytes(1L << 40);
+    for (int step = 0; step < 6000; step++) {
+      putRun(store, random.nextInt(1000), 1);
+      store.flush();
+    }
+    assertThat(readRows(ordered)).isEmpty();
+  }
+
+  @Test
+  void itemsUseTheIndexUntilRunsNeedIt() {
+    int entryCount = 1000;
+    int entryBytes = RecordEntry.KEY_OFFSET + encodeKey(0).length + Integer.BYTES;
+    RecordLogSettings settings = createSettings(entryCount * entryBytes * 10L / 7);
+    StateStore store = openStore(settings);
+    IntStream.range(0, 100).forEach(key -> putRun(store, key, 1));
+    for (int key = 0; key < 700; key++) {
+      var batch = new WriteBatch();
+      batch.put(Table.PAYLOADS, encodeKey(key), encodeValue(1));
+      store.write(batch);
+    }
+    assertThat(readRows(ordered)).isEmpty();
+
+    StateStore reopened = openStore(settings);
+    IntStream.range(100, 700).forEach(key -> putRun(reopened, key, 1));
+
+    assertThat(readRows(ordered)).isNotEmpty().allMatch(row -> row.startsWith("PAYLOADS"));
+    assertThat(readRows(reopened)).hasSize(1400);
+  }
+
+  @Test
+  void onlyLedRunsKeepThePageCacheOnceReadsMissIt() {
+    StateStore store = openStore();
+    putRun(store, 0, 1);
+    assertThat(countEvictions(store, Table.RUNS, 100, true)).isZero();
+    assertThat(store.isPageCacheTooSmall()).isFalse();
+
+    // Every other read of this disk misses the cache.
+    for (int count = 0; count < PageCachePolicy.MIN_SAMPLE_COUNT; count++) {
+      store.getIfCached(Table.RUNS, encodeKey(0));
+    }
+
+    assertThat(countEvictions(store, Table.RUNS, 200, false)).isZero();
+    assertThat(store.isPageCacheTooSmall()).isTrue();
+    assertThat(countEvictions(store, Table.RUNS, 300, true)).isPositive();
+    assertThat(countEvictions(store, Table.PAYLOADS, 400, false)).isPositive();
+  }
+
+  /** Writes several segments of new rows, and returns the evictions that follow. */
+  private long countEvictions(StateStore store, Table table, int firstKey, boolean isFromLeader) {
+    long evictionCount = disk.getEvictionCount();
+    var batch = new WriteBatch();
+    IntStream.range(firstKey, firstKey + 50)
+        .forEach(key -> batch.put(table, encodeKey(key), encodeValue(1)));
+    store.write(isFromLeader ? batch.markFromLeader() : batch);
+    store.flush();
+    return disk.getEvictionCount() - evictionCount;
   }
 
   @Test

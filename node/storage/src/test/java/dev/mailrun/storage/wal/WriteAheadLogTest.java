@@ -41,6 +41,19 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void sealedSegmentsLeaveThePageCacheOnlyOnRequest() {
+    try (WriteAheadLog log = openLog(disk)) {
+      for (boolean evictsPages : List.of(false, true)) {
+        log.setEvictsPages(evictsPages);
+        for (int count = 0; count < 6; count++) {
+          log.append(List.of(createRecord(RECORD_BYTES)));
+        }
+        assertThat(disk.getEvictionCount()).isEqualTo(evictsPages ? 2 : 0);
+      }
+    }
+  }
+
+  @Test
   void recordsOfAllSizesSurviveReopeningOnRealFiles(@TempDir Path directory) {
     Disk realDisk = new FileSystemDisk(directory);
     List<ByteString> records =
