@@ -20,6 +20,7 @@ import java.util.Optional;
  * @param noWorker the run is open, and no worker has hosted its workflow for a few seconds
  * @param headers those of the start. They are present whenever the input would be
  * @param resets the last resets, oldest first, for as long as their discarded entries are retained
+ * @param limitWait the step that waits for a rate limit or concurrency limit
  */
 public record RunInfo(
     String runId,
@@ -42,7 +43,8 @@ public record RunInfo(
     Optional<RetryingStepInfo> retryingStep,
     boolean noWorker,
     Map<String, String> headers,
-    List<ResetInfo> resets) {
+    List<ResetInfo> resets,
+    Optional<LimitWaitInfo> limitWait) {
 
   static RunInfo fromProto(RunDescription run) {
     return new RunInfo(
@@ -71,7 +73,8 @@ public record RunInfo(
             : Optional.empty(),
         run.getNoWorker(),
         HeaderMaps.getHeaders(run.getInput()),
-        run.getResetsList().stream().map(ResetInfo::fromProto).toList());
+        run.getResetsList().stream().map(ResetInfo::fromProto).toList(),
+        run.hasPermitRequest() ? Optional.of(LimitWaitInfo.fromProto(run)) : Optional.empty());
   }
 
   /** A start with headers and no input has an empty payload that only carries them. */

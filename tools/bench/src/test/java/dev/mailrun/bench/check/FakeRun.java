@@ -75,7 +75,8 @@ final class FakeRun implements RunSource {
             Optional.empty(),
             false,
             Map.of(),
-            List.of());
+            List.of(),
+            Optional.empty());
     return exists ? Optional.of(run) : Optional.empty();
   }
 
