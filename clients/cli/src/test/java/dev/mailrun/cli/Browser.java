@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.logging.Level;
@@ -103,6 +104,15 @@ final class Browser implements AutoCloseable {
         });
   }
 
+  void clickElement(String selector) throws Exception {
+    retryUntil(
+        selector + " is clicked",
+        () -> {
+          findElement(selector).click();
+          return true;
+        });
+  }
+
   /** Types into the control that {@code selector} finds. In a select, that picks an option. */
   void typeText(String selector, CharSequence... keys) throws Exception {
     retryUntil(
@@ -150,6 +160,24 @@ final class Browser implements AutoCloseable {
   void saveScreenshot(Path file) throws IOException {
     Files.createDirectories(file.getParent());
     Files.write(file, driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  /** Returns the markup of the containers that scroll sideways on a screen 360 pixels wide. */
+  List<?> findOverflowsOnPhone(Path screenshotFile) throws IOException {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 1000, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      saveScreenshot(screenshotFile);
+      return (List<?>)
+          executeScript(
+              """
+              return [...document.querySelectorAll('html, .card, dialog')]
+                .filter((element) => element.scrollWidth > element.clientWidth)
+                .map((element) => element.outerHTML.slice(0, 200));""");
+    } finally {
+      driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
   }
 
   @Override

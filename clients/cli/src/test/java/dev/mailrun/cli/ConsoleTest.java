@@ -51,6 +51,8 @@ final class ConsoleTest {
   void checkBrowserLog(TestInfo test) throws Exception {
     String name = test.getTestMethod().orElseThrow().getName();
     browser.saveScreenshot(Path.of("target", "screenshots", name + ".png"));
+    assertThat(browser.findOverflowsOnPhone(Path.of("target", "screenshots", name + "-phone.png")))
+        .isEmpty();
     assertThat(browser.readProblems()).isEmpty();
   }
 
@@ -421,7 +423,7 @@ final class ConsoleTest {
         "the run is overdue", () -> !http.readAllPages("/v1/runs?overdue=true", "runs").isEmpty());
 
     http.send("held", "note", "r2", "{}");
-    browser.executeScript("location.hash = '#/runs?status=overdue'");
+    browser.executeScript("location.hash = '#/runs?overdue=true'");
     browser.clickLabel("tbody", "held");
     browser.clickLabel("main", "Release timeouts");
     browser.clickLabel("dialog", "Release timeouts");

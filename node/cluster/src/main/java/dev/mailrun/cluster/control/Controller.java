@@ -139,8 +139,8 @@ final class Controller {
     for (NodeStatus.Builder node : status.getNodesBuilderList()) {
       int nodeId = node.getInfo().getId();
       if (getTopology().isAlive(nodeId)) {
-        status.setReportAgeMs(
-            Math.max(status.getReportAgeMs(), reports.getAgeMillis(nodeId, nowNanos)));
+        node.setReportAgeMs(reports.getAgeMillis(nodeId, nowNanos));
+        status.setReportAgeMs(Math.max(status.getReportAgeMs(), node.getReportAgeMs()));
       }
       NodeReport report = reports.findReport(nodeId);
       node.setConnectionCount(report == null ? 0 : report.getConnectionCount());

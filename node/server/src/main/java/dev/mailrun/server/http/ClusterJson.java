@@ -120,6 +120,7 @@ final class ClusterJson {
     json.writeStringField("zone", info.getZone());
     json.writeStringField("host", domains.getHost(info));
     Json.writeEnum(json, "state", info.getState(), "NODE_STATE_");
+    json.writeNumberField("reportAgeMs", node.getReportAgeMs());
     Json.writeEnum(json, "intent", info.getIntent(), "NODE_INTENT_");
     Json.writeEnum(json, "fitness", node.getFitness(), "FITNESS_");
     if (node.hasCapacityPercent()) {

@@ -13,21 +13,30 @@ final class ConsoleRoutes {
       List.of(
           "actions",
           "api",
+          "bulk",
+          "bulk-operation",
+          "bulk-summary",
           "chart",
           "cluster",
           "dead-letter-detail",
           "dead-letters",
+          "dialog",
           "dom",
           "format",
           "health",
           "key",
+          "loading",
           "main",
           "metrics",
           "paged-table",
           "payload",
+          "position",
+          "reset",
           "run",
+          "run-filter",
           "runs",
-          "timeline");
+          "timeline",
+          "workflows");
 
   private final Map<String, Route> routesByFileName = new HashMap<>();
 

@@ -1872,6 +1872,9 @@ components:
         zone: {type: string}
         host: {type: string}
         state: {type: string, enum: [active, draining, dead]}
+        reportAgeMs:
+          type: integer
+          description: The age of its last report to the controller. 2147483647 if the present controller has none, and 0 if the node is dead or no controller answers.
         intent: {type: string, enum: [serve, drain, remove]}
         httpAddress: {type: string}
         clientAddress: {type: string}

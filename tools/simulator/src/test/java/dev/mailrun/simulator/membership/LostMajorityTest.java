@@ -291,6 +291,10 @@ class LostMajorityTest {
     cluster.scheduler.runFor(Duration.ofMillis(1_500));
 
     assertThat(cluster.getStatus().getReportAgeMs()).isGreaterThan(1_450);
+    assertThat(cluster.getStatus().getNodesList())
+        .filteredOn(node -> node.getReportAgeMs() > 1_450)
+        .extracting(node -> node.getInfo().getId())
+        .containsExactly(5);
 
     cluster.getNodeById(5).start();
     cluster.waitUntilSettled();

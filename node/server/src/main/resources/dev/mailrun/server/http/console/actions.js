@@ -2,15 +2,15 @@
 
 import {encodeHeaderValue, postJson, requestJson} from './api.js';
 import {createDeadLetterDetail} from './dead-letter-detail.js';
-import {
-  createAlert,
-  createButton,
-  createElement,
-  createField,
-  createName,
-  isDialogOpen,
-  showNotice,
-} from './dom.js';
+import {createCheckbox, createInput, openDialog} from './dialog.js';
+import {createButton, createElement, createField, createName} from './dom.js';
+import {createResetButton} from './reset.js';
+
+export const CANCEL_EXPLANATION =
+  'The mailbox closes at once, and the handler may run compensation steps.';
+export const PARKED_CANCEL_EXPLANATION =
+  'A parked run stays parked until its handler can run again, unless it was parked on failure. To close it now, terminate it.';
+export const TERMINATE_EXPLANATION = 'The run closes without running its handler again.';
 
 const REFERENCE_ID_BYTES = 8;
 
@@ -34,12 +34,15 @@ export function createRunActions(run, reload) {
     );
   const resumeDialog = {
     title: ['Resume ', createName(run.runId)],
-    explanation: 'A worker runs the handler again now.',
+    explanation:
+      run.status === 'parked'
+        ? 'A worker runs the handler again now. If the run was parked on failure, its step gets new attempts.'
+        : 'The backoff ends, and the next attempt of the step starts now.',
     submitLabel: 'Resume run',
     submit: () => postJson([...path, 'resume']).then(describeOutcome),
   };
   return run.closedAt != null
-    ? []
+    ? [run.status === 'failed' && createResetButton(run, reload)]
     : [
         createButton('Send event', () => openSendDialog(run, reload), 'primary'),
         (run.status === 'parked' || Boolean(run.openWait?.retriedStep)) &&
@@ -48,13 +51,9 @@ export function createRunActions(run, reload) {
         createStopButton(
           'cancel',
           'Cancel',
-          'The mailbox closes at once, and the handler may run compensation steps.',
+          [CANCEL_EXPLANATION, run.status === 'parked' && ` ${PARKED_CANCEL_EXPLANATION}`],
         ),
-        createStopButton(
-          'terminate',
-          'Terminate',
-          'The run closes without running its handler again.',
-        ),
+        createStopButton('terminate', 'Terminate', TERMINATE_EXPLANATION),
       ];
 }
 
@@ -89,9 +88,7 @@ export function createDeadLetterActions(runId, event, reload) {
     const offerDuplicate = (error) => {
       if (error.code === 'force_required') {
         duplicateChoice.replaceChildren(
-          createInput('Store it although that run has an equal event', 'forceDuplicate', {
-            type: 'checkbox',
-          }),
+          createCheckbox('Store it although that run has an equal event', 'forceDuplicate'),
         );
       }
       throw error;
@@ -108,10 +105,7 @@ export function createDeadLetterActions(runId, event, reload) {
           createInput('Workflow to start if that run does not exist', 'workflow'),
           event.cause !== 'unread' && createDeadLetterDetail(event),
           event.cause !== 'unread' &&
-            createInput('Re-send it although its effects may repeat', 'force', {
-              type: 'checkbox',
-              required: true,
-            }),
+            createCheckbox('Re-send it although its effects may repeat', 'force', {required: true}),
           duplicateChoice,
         ],
         submitLabel: 'Re-send event',
@@ -234,80 +228,13 @@ function openSendDialog(run, reload) {
   );
 }
 
-function describeOutcome({outcome, sequence, conflict, conflictUnknown}) {
+function describeOutcome({outcome, sequence, conflict, conflictUnknown, detail}) {
   const position = sequence ? ` as event #${sequence}` : '';
-  let remark = '';
+  let remark = detail ? `. ${detail}` : '';
   if (conflict) {
     remark = '. That event has another name or payload, and stands';
   } else if (conflictUnknown) {
     remark = '. Its payload can no longer be compared, and stands';
   }
   return `Outcome: ${outcome.replaceAll('_', ' ')}${position}${remark}`;
-}
-
-function createInput(label, name, properties = {}) {
-  return createField(label, createElement('input', {name, autocomplete: 'off', ...properties}));
-}
-
-/**
- * `submit` gets the fields' values, and returns a notice. A failure reopens the dialog.
- *
- * The key press or click that opens a dialog may come twice, and must not confirm it unseen. So
- * Enter in a field submits only after an edit, and the second click of a double click is ignored.
- */
-function openDialog({title, explanation, fields = [], submitLabel, submit}, reload) {
-  const status = createElement('div');
-  let isEdited = false;
-  const onkeydown = (event) => {
-    if (event.key === 'Enter' && event.target.tagName === 'INPUT' && !isEdited) {
-      event.preventDefault();
-    }
-  };
-  const submitButton = createElement(
-    'button.primary',
-    // A handler that returns false cancels the click.
-    {onclick: (event) => event.detail <= 1},
-    submitLabel,
-  );
-  const onsubmit = async (event) => {
-    event.preventDefault();
-    submitButton.disabled = true;
-    try {
-      showNotice(await submit(Object.fromEntries(new FormData(event.target))));
-      dialog.close();
-      // A reload would discard a dialog that was opened during the request.
-      if (!isDialogOpen()) {
-        reload();
-      }
-    } catch (error) {
-      status.replaceChildren(createAlert(error.message));
-      submitButton.disabled = false;
-      showDialog();
-    }
-  };
-  const dialog = createElement(
-    'dialog',
-    {onclose: () => dialog.open || dialog.remove()},
-    createElement(
-      'form',
-      {onsubmit, onkeydown, oninput: () => (isEdited = true)},
-      createElement('h2', {}, title),
-      explanation && createElement('p.muted', {}, explanation),
-      fields,
-      status,
-      createElement(
-        'div.actions',
-        {},
-        createButton('Close', () => dialog.close()),
-        submitButton,
-      ),
-    ),
-  );
-  const showDialog = () => {
-    if (!dialog.open) {
-      document.body.append(dialog);
-      dialog.showModal();
-    }
-  };
-  showDialog();
 }

@@ -8,10 +8,15 @@ const DOUBTFUL_CODES = ['outcome_unknown', 'internal_error'];
 export class RequestError extends Error {
   constructor(message, status, code) {
     super(message);
+    this.status = status;
     this.code = code;
-    this.isRetryable = status === 0 || status === 429 || status >= 502;
+    this.isRetryable = isRetryableStatus(status);
     this.isRefusal = typeof code === 'string' && !DOUBTFUL_CODES.includes(code);
   }
+}
+
+export function isRetryableStatus(status) {
+  return status === 0 || status === 429 || status >= 502;
 }
 
 export function hasToken() {
@@ -50,10 +55,7 @@ export async function sendRequest(
     cache: 'no-store',
     signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), signal].filter(Boolean)),
   });
-  const response = await fetch(request).catch(() => {
-    const doubt = method === 'GET' ? '' : ' The request may or may not have taken effect.';
-    throw new RequestError(`The node did not answer.${doubt}`, 0);
-  });
+  const response = await fetch(request).catch(() => throwNoAnswer(method));
   if (response.ok) {
     return response;
   }
@@ -68,7 +70,13 @@ export async function sendRequest(
 
 export async function requestJson(segments, options) {
   const response = await sendRequest(segments, options);
-  return JSON.parse(await response.text(), keepDigits);
+  const text = await response.text().catch(() => throwNoAnswer(options?.method));
+  return JSON.parse(text, keepDigits);
+}
+
+function throwNoAnswer(method = 'GET') {
+  const doubt = method === 'GET' ? '' : ' The request may or may not have taken effect.';
+  throw new RequestError(`The node did not answer.${doubt}`, 0);
 }
 
 export function postJson(segments, fields = {}) {

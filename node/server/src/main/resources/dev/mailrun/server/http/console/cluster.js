@@ -13,9 +13,10 @@ import {
   createSvgElement,
   createTable,
   getTone,
+  joinWithCommas,
 } from './dom.js';
-import {formatDuration, formatNumber, formatSize} from './format.js';
-import {describeFaults, getHealth, isServing} from './health.js';
+import {formatCount, formatDuration, formatNumber, formatSize} from './format.js';
+import {describeFaults, getHealth, getNodeState, isServing} from './health.js';
 import {computeQuantile, computeRate, scrapeMetrics} from './metrics.js';
 
 const REFRESH_INTERVAL_MS = 2000;
@@ -23,6 +24,7 @@ const SAMPLE_RETENTION_MS = 300_000;
 /** A node that reaches no controller takes 6 s to answer. */
 const STATUS_TIMEOUT_MS = 8000;
 const MAX_NODE_LINKS = 5;
+const MAX_DISK_ALERTS = 5;
 const MAX_NODE_ROWS = 100;
 const SLOT_COUNT = 16_384;
 
@@ -50,7 +52,8 @@ const CHARTS = [
 
 const NODE_COLUMNS = {
   Node: (node) => createName(node.name),
-  State: (node) => createBadge(node.state),
+  State: (node) => createBadge(getNodeState(node)),
+  Disk: (node) => createBadge(node.disk),
   Region: (node) => createName(node.region),
   Zone: (node) => createName(node.zone),
   Host: (node) => createName(node.host),
@@ -91,10 +94,28 @@ export async function createClusterView({signal, reload}) {
       body.replaceChildren(...createSections(cluster, metrics.values));
       body.classList.remove('stale');
     } catch (error) {
+      if (error.code === 'permission_denied') {
+        showDenial(error);
+        return;
+      }
       showFailure(error);
+    } finally {
+      clearTimeout(delayTimer);
     }
-    clearTimeout(delayTimer);
     setTimeout(refresh, REFRESH_INTERVAL_MS);
+  }
+
+  /** A token with a prefix cannot read the cluster, so its start page is the overview. */
+  function showDenial(error) {
+    if (location.hash === '' && !signal.aborted) {
+      location.replace('#/workflows');
+    }
+    body.replaceChildren();
+    summary.replaceChildren(
+      createHeading('Cluster'),
+      createAlert(error.message),
+      createElement('a', {href: '#/workflows'}, 'Show the workflows of this token'),
+    );
   }
 
   function showFailure(error) {
@@ -119,13 +140,39 @@ function createSummary(cluster, reload) {
       createHoldButton(['v1', 'cluster'], 'the cluster', cluster.timeoutsHeld, reload),
     ),
     faults && createAlert(faults),
+    cluster.nodes
+      .filter(({diskDetail}) => diskDetail)
+      .slice(0, MAX_DISK_ALERTS)
+      .map(({diskDetail}) => createAlert(diskDetail)),
+    cluster.awaitingRestore && createAlert('The cluster accepts nothing until its restore has ended.'),
+    cluster.awaitingTimeCorrection &&
+      createAlert(
+        `The cluster accepts nothing, because its time is ${formatDuration(cluster.timeAheadMs)} ahead of the wall clocks.`,
+      ),
+    cluster.restored && createRestoredNotice(cluster.chosenVersions),
     cluster.backup?.behind &&
       createAlert(`Backups are behind. ${cluster.backup.failure ?? 'A full copy may be in progress.'}`),
     cluster.timeoutsHeld &&
       createAlert([
         'Timeouts are held: no wait for an event or a child times out. ',
-        createElement('a', {href: '#/runs?status=overdue'}, 'Show overdue runs'),
+        createElement('a', {href: '#/runs?overdue=true'}, 'Show overdue runs'),
       ]),
+  );
+}
+
+function createRestoredNotice(chosenVersions) {
+  const choices = Object.entries(chosenVersions).map(([changeId, version]) => [
+    createName(changeId),
+    ` = ${version}`,
+  ]);
+  const href = '#/runs?status=parked&failureType=VersionUnknown';
+  return createElement(
+    'p.alert.warning',
+    {},
+    'The cluster was restored. A restored run that cannot know its version of a change parks until you choose one with "mailrun versions set". Chosen: ',
+    choices.length > 0 ? joinWithCommas(choices) : 'none',
+    '. ',
+    createElement('a', {href}, 'Show the runs with an open version'),
   );
 }
 
@@ -168,13 +215,7 @@ function addSample(cluster, previous, current) {
 
 function createSections(cluster, gauges) {
   const {nodes, partitions} = cluster;
-  const liveNodes = nodes.filter((node) => node.state !== 'dead');
-  // A node counts as dead only some seconds after its replicas have fallen behind.
-  const inSyncNodeIds = new Set(partitions.flatMap((partition) => partition.inSyncNodeIds));
-  const hasSilentNode =
-    cluster.controllerAvailable &&
-    liveNodes.some((node) => node.replicaCount > 0 && !inSyncNodeIds.has(node.id));
-  const liveNodeCount = hasSilentNode ? '?' : liveNodes.length;
+  const liveNodeCount = nodes.filter((node) => !['dead', 'silent'].includes(getNodeState(node))).length;
   const isHealthKnown =
     cluster.controllerAvailable && partitions.every(({health}) => health !== 'unknown');
   const servingCount = isHealthKnown ? partitions.filter(isServing).length : '?';
@@ -200,8 +241,9 @@ function createSections(cluster, gauges) {
       ['Partitions', createElement('small', {}, `replication factor ${cluster.replicationFactor}`)],
       createSlotMap(partitions),
     ),
+    cluster.regions.length > 0 && createRegionCard(cluster),
     createNodeCard(nodes),
-  ];
+  ].filter(Boolean);
 }
 
 function createTile(label, value, scope) {
@@ -233,9 +275,32 @@ function createSlotMap(partitions) {
   );
 }
 
+function createRegionCard({regions, leaderRegions, nodes}) {
+  const countLeaders = (name) =>
+    nodes.filter(({region}) => region === name).reduce((sum, node) => sum + node.leaderCount, 0);
+  const columns = {
+    Region: ({name}) => [createName(name), leaderRegions.includes(name) && ' (leader region)'],
+    Nodes: ({nodeCount}) => formatNumber(nodeCount),
+    Leads: ({name}) => formatNumber(countLeaders(name)),
+    'If it is lost': describeRegionLoss,
+  };
+  return createCard('Regions', createTable(columns, regions));
+}
+
+function describeRegionLoss({criticalGroupCount, lossKeepsNodeMajority}) {
+  if (criticalGroupCount > 0) {
+    const groups = formatCount(criticalGroupCount, 'group loses its', 'groups lose their');
+    return createElement('span.failure', {}, `${groups} majority`);
+  }
+  return lossKeepsNodeMajority
+    ? 'The cluster survives'
+    : 'The cluster survives, unless all other nodes then restart together';
+}
+
 function createNodeCard(nodes) {
+  const isActive = (node) => getNodeState(node) === 'active';
   const shown = nodes
-    .toSorted((first, second) => (first.state === 'active') - (second.state === 'active'))
+    .toSorted((first, second) => isActive(first) - isActive(second))
     .slice(0, MAX_NODE_ROWS);
   const remark =
     shown.length < nodes.length && `${shown.length} of ${nodes.length}, inactive ones first`;

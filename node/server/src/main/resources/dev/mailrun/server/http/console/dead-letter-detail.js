@@ -1,6 +1,6 @@
 // Explains why an event is a dead letter, what it may have caused, and where it was re-sent.
 
-import {createElement, createName, createRunLink} from './dom.js';
+import {createElement, createName, createRunLink, joinWithCommas} from './dom.js';
 
 const CAUSES = {
   unread: 'No handler received it.',
@@ -32,7 +32,7 @@ function createCompletedSteps({completedSteps, completedStepCount}) {
     'p',
     {},
     completedStepCount === 0 ? 'No step has completed since.' : 'Steps completed since: ',
-    completedSteps.flatMap((name, index) => [index > 0 && ', ', createName(name)]),
+    joinWithCommas(completedSteps.map(createName)),
     omittedCount > 0 && ` and ${omittedCount} more`,
   );
 }

@@ -14,7 +14,7 @@ import {formatTime} from './format.js';
 import {createPagedTable} from './paged-table.js';
 import {createEventPayload} from './payload.js';
 
-export async function createDeadLetterView({reload}) {
+export async function createDeadLetterView(view) {
   const columns = {
     Run: (letter) =>
       letter.runId === KEY_RECORD_PREFIX + letter.key
@@ -29,14 +29,17 @@ export async function createDeadLetterView({reload}) {
     'Reference ID': (letter) => createName(letter.referenceId),
     'Accepted (UTC)': (letter) => formatTime(letter.acceptedAt),
     Cause: createDeadLetterDetail,
-    Actions: (letter) => createDeadLetterActions(letter.runId, letter, reload),
+    Actions: (letter) => createDeadLetterActions(letter.runId, letter, view.reload),
   };
-  const table = await createPagedTable({
-    segments: ['v1', 'dead-letters'],
-    field: 'deadLetters',
-    columns,
-    emptyMessage: 'There are no dead letters.',
-  });
+  const table = await createPagedTable(
+    {
+      segments: ['v1', 'dead-letters'],
+      field: 'deadLetters',
+      columns,
+      emptyMessage: 'There are no dead letters.',
+    },
+    view,
+  );
   const explanation = 'Accepted events that no handler finished acting on';
   return [createHeading('Dead letters', createElement('span.muted', {}, explanation)), table];
 }

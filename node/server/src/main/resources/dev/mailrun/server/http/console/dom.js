@@ -5,7 +5,7 @@ export function createElement(selector, properties = {}, ...children) {
   const [tag, ...classes] = selector.split('.');
   const element = Object.assign(document.createElement(tag), properties);
   element.classList.add(...classes);
-  element.append(...children.flat().filter((child) => child != null && child !== false));
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
   return element;
 }
 
@@ -24,6 +24,10 @@ export function createSvgElement(tag, attributes, ...children) {
  */
 export function createName(text) {
   return createElement('bdi.name', {}, /^\s|\s$/.test(text) ? `"${text}"` : text);
+}
+
+export function joinWithCommas(items) {
+  return items.flatMap((item, index) => (index === 0 ? [item] : [', ', item]));
 }
 
 export function isDialogOpen() {
@@ -72,8 +76,11 @@ export function getRunHash(runId) {
 const TONES = {
   good: ['active', 'healthy', 'completed', 'read', 'received', 'accepted', 'started', 'ok'],
   info: ['running', 'unread', 'waiting', 'forwarded', 'pending', 'queued'],
-  warning: ['draining', 'degraded', 'rebalancing', 'parked', 'cancelling', 'timeout', 'retrying'],
-  bad: ['dead', 'unavailable', 'failed', 'dead_letter'],
+  warning: [
+    ...['draining', 'degraded', 'rebalancing', 'silent', 'verifying'],
+    ...['parked', 'cancelling', 'timeout', 'retrying', 'reset', 'forced'],
+  ],
+  bad: ['dead', 'unavailable', 'unconfirmed', 'copied', 'lost', 'failed', 'dead_letter', 'no_worker'],
 };
 
 export function getTone(state) {
@@ -120,7 +127,12 @@ export function createTable(columns, items) {
 }
 
 export function createRow(columns, item) {
-  const cells = Object.values(columns).map((render) => createElement('td', {}, render(item)));
+  const cells = Object.entries(columns).map(([title, render]) => {
+    const cell = createElement('td', {}, render(item));
+    // A narrow screen shows the title in each cell.
+    cell.dataset.title = title;
+    return cell;
+  });
   return createElement('tr', {}, cells);
 }
 

@@ -18,6 +18,10 @@ export function formatNumber(value) {
   return NUMBER_FORMAT.format(value);
 }
 
+export function formatCount(count, singular, plural) {
+  return `${formatNumber(count)} ${count === 1 ? singular : plural}`;
+}
+
 export function formatTime(epochMs) {
   if (epochMs == null) {
     return '';

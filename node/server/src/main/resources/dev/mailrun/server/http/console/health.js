@@ -2,6 +2,14 @@
 
 const MAX_NAMED_NODES = 5;
 
+/** Nodes report to the controller every second. */
+const SILENCE_MS = 3000;
+
+/** The controller declares a node dead only after its timeout, or twice that after an election. */
+export function getNodeState({state, reportAgeMs}) {
+  return state !== 'dead' && reportAgeMs > SILENCE_MS ? 'silent' : state;
+}
+
 export function isServing({health}) {
   return health === 'healthy' || health === 'degraded';
 }
@@ -19,7 +27,8 @@ export function getHealth(cluster) {
 /** Returns the empty string if no node or partition has a fault. */
 export function describeFaults({nodes, partitions, controllerAvailable}) {
   return [
-    describeDeadNodes(nodes, controllerAvailable ? 'down' : 'unreachable from this node'),
+    describeNodes(nodes, 'dead', controllerAvailable ? 'down' : 'unreachable from this node'),
+    describeNodes(nodes, 'silent', 'not reporting'),
     describePartitions(partitions),
     !controllerAvailable && 'no controller answers',
   ]
@@ -27,8 +36,8 @@ export function describeFaults({nodes, partitions, controllerAvailable}) {
     .join('; ');
 }
 
-function describeDeadNodes(nodes, condition) {
-  const names = nodes.filter(({state}) => state === 'dead').map(({name}) => name);
+function describeNodes(nodes, state, condition) {
+  const names = nodes.filter((node) => getNodeState(node) === state).map(({name}) => name);
   const subject = names.length > MAX_NAMED_NODES ? `${names.length} nodes` : names.join(', ');
   return names.length > 0 && `${subject} ${names.length === 1 ? 'is' : 'are'} ${condition}`;
 }

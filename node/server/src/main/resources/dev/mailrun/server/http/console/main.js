@@ -3,31 +3,29 @@
 import {clearToken, hasToken, sendRequest, setToken} from './api.js';
 import {createClusterView} from './cluster.js';
 import {createDeadLetterView} from './dead-letters.js';
-import {
-  createAlert,
-  createButton,
-  createCard,
-  createElement,
-  createField,
-  getRunHash,
-} from './dom.js';
+import {createAlert, createCard, createElement, createField, getRunHash} from './dom.js';
 import {createKeyView} from './key.js';
+import {createLoadFailure} from './loading.js';
+import {enterPosition} from './position.js';
 import {createRunView} from './run.js';
 import {createRunListView} from './runs.js';
+import {createWorkflowView} from './workflows.js';
 
 const VIEWS = new Map([
   ['#/cluster', {section: '#/cluster', create: createClusterView}],
+  ['#/workflows', {section: '#/workflows', create: createWorkflowView}],
   ['#/runs', {section: '#/runs', create: createRunListView}],
   ['#/run', {section: '#/runs', create: createRunView}],
   ['#/keys', {section: '#/keys', create: createKeyView}],
   ['#/dead-letters', {section: '#/dead-letters', create: createDeadLetterView}],
 ]);
 
-const RETRY_INTERVAL_MS = 2000;
+const SIGN_IN_TIMEOUT_MS = 2000;
 
 const main = document.querySelector('main');
 const signOutButton = document.getElementById('sign-out');
 let currentView = new AbortController();
+let shownPosition = null;
 
 /** Ends the current view, so that its polling stops and its late answers are ignored. */
 function beginView() {
@@ -35,6 +33,7 @@ function beginView() {
   currentView = new AbortController();
   document.querySelector('dialog')?.close();
   signOutButton.hidden = !hasToken();
+  main.inert = false;
   return currentView.signal;
 }
 
@@ -45,19 +44,26 @@ async function showView() {
   for (const link of document.querySelectorAll('nav a')) {
     link.ariaCurrent = link.hash === section ? 'page' : null;
   }
-  main.replaceChildren(createElement('p.placeholder', {}, 'Loading…'));
+  const position = enterPosition();
+  if (position === shownPosition) {
+    // The old content keeps the page's height, and thus its scroll offset, during a reload.
+    main.inert = true;
+  } else {
+    shownPosition = null;
+    main.replaceChildren(createElement('p.placeholder', {}, 'Loading…'));
+  }
   const content = await create({
     parameters: new URLSearchParams(query.join('?')),
     signal,
-    reload: showView,
-  }).catch((error) => {
-    if (error.isRetryable) {
-      setTimeout(() => signal.aborted || showView(), RETRY_INTERVAL_MS);
-    }
-    return [createAlert(error.message), createButton('Refresh', showView)];
-  });
+    position,
+    // A dialog of this view may close because the user has left it.
+    reload: () => signal.aborted || showView(),
+  }).catch((error) => createLoadFailure(error, signal, showView));
   if (!signal.aborted) {
     main.replaceChildren(...content.filter(Boolean));
+    main.inert = false;
+    shownPosition = position;
+    position.restoreScroll();
   }
 }
 
@@ -67,6 +73,7 @@ function showSignIn() {
     return;
   }
   beginView();
+  shownPosition = null;
   const token = createElement('input', {
     name: 'token',
     type: 'password',
@@ -79,7 +86,7 @@ function showSignIn() {
     signIn(token.value.trim()).catch((error) => status.replaceChildren(createAlert(error.message)));
   };
   const hint =
-    'A token with the read right shows everything. Sending needs the send right, and other changes need admin.';
+    'The token needs the read right. Sending also needs send, changing runs operate, and changing the cluster admin.';
   main.replaceChildren(
     createElement(
       'form',
@@ -96,13 +103,16 @@ function showSignIn() {
   token.focus();
 }
 
+/** Only a refusal of the token fails, so that the console also opens during an outage. */
 async function signIn(token) {
   setToken(token);
   try {
-    await sendRequest(['metrics']);
+    await sendRequest(['v1', 'runs'], {query: {pageSize: 1}, timeoutMs: SIGN_IN_TIMEOUT_MS});
   } catch (error) {
-    clearToken();
-    throw error;
+    if (!error.isRetryable) {
+      clearToken();
+      throw error;
+    }
   }
   await showView();
 }
@@ -115,12 +125,12 @@ signOutButton.onclick = () => {
 document.getElementById('open-run').onsubmit = (event) => {
   event.preventDefault();
   const hash = getRunHash(event.target.elements.runId.value);
-  if (location.hash === hash) {
-    showView();
+  if (location.hash !== hash) {
+    history.pushState(null, '', hash);
   }
-  location.hash = hash;
+  showView();
   event.target.reset();
 };
 addEventListener('unauthenticated', showSignIn);
-addEventListener('hashchange', showView);
+addEventListener('popstate', showView);
 showView();

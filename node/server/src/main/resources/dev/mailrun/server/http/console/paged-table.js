@@ -1,53 +1,45 @@
 // A table that is filled from a paged list of the API.
 
 import {requestJson} from './api.js';
-import {
-  createAlert,
-  createButton,
-  createCard,
-  createElement,
-  createRow,
-  createTable,
-} from './dom.js';
+import {createCard, createRow, createTable} from './dom.js';
+import {createPagingFooter} from './loading.js';
 
 const PAGE_SIZE = 50;
 const MAX_REQUESTS_PER_PAGE = 20;
 
-export async function createPagedTable({segments, query = {}, field, columns, emptyMessage}) {
+export async function createPagedTable({segments, query = {}, field, columns, emptyMessage}, view) {
   const table = createTable(columns, []);
-  const rows = table.tBodies[0];
-  const footer = createElement('div.footer');
+  const items = [];
   let pageToken = '';
 
   // The API may answer with a short or empty page although more items follow.
-  async function fillPage() {
-    const rowLimit = rows.childElementCount + PAGE_SIZE;
+  async function loadPage(pageNumber) {
+    const itemLimit = Math.min(items.length + PAGE_SIZE, pageNumber * PAGE_SIZE);
     for (
       let count = 0;
-      count < MAX_REQUESTS_PER_PAGE && pageToken !== null && rows.childElementCount < rowLimit;
+      count < MAX_REQUESTS_PER_PAGE && pageToken !== null && items.length < itemLimit;
       count++
     ) {
       const page = await requestJson(segments, {
-        query: {...query, pageToken, pageSize: rowLimit - rows.childElementCount},
+        query: {...query, pageToken, pageSize: itemLimit - items.length},
+        signal: view.signal,
       });
-      rows.append(...page[field].map((item) => createRow(columns, item)));
+      items.push(...page[field]);
       pageToken = page.nextPageToken ?? null;
     }
   }
 
-  async function loadPage() {
-    footer.replaceChildren('Loading…');
-    const alerts = await fillPage().then(
-      () => [],
-      (error) => [createAlert(error.message)],
-    );
-    const summary = rows.hasChildNodes() ? `${rows.childElementCount} in total` : emptyMessage;
-    footer.replaceChildren(
-      ...alerts,
-      pageToken === null ? summary : createButton('Load more', loadPage),
-    );
+  function render() {
+    const rows = table.tBodies[0];
+    rows.append(...items.slice(rows.childElementCount).map((item) => createRow(columns, item)));
   }
 
-  await loadPage();
-  return createCard(null, table, footer);
+  function describeEnd() {
+    if (pageToken !== null) {
+      return null;
+    }
+    return items.length > 0 ? `${items.length} in total` : emptyMessage;
+  }
+
+  return createCard(null, table, await createPagingFooter({loadPage, render, describeEnd}, view));
 }

@@ -1,7 +1,7 @@
 // Shows payloads as text, whatever their content type claims.
 
 import {requestJson, sendRequest} from './api.js';
-import {createAlert, createElement} from './dom.js';
+import {createAlert, createDefinitions, createElement, createName} from './dom.js';
 import {formatSize} from './format.js';
 
 const MAX_SHOWN_CHARACTERS = 20_000;
@@ -20,7 +20,7 @@ export function createEventReply(runId, sequence) {
 }
 
 /** Returns a disclosure that fetches its content when it is opened. */
-function createLazyDisclosure(label, fetchContent) {
+export function createLazyDisclosure(label, fetchContent) {
   const content = createElement('div');
   const ontoggle = async ({newState}) => {
     if (newState === 'open') {
@@ -40,6 +40,12 @@ export function createEmbeddedPayload(owner, field) {
     );
   }
   return owner[field] == null ? null : createTextView(JSON.stringify(owner[field], null, 2));
+}
+
+/** Returns null if there are no `headers`. */
+export function createHeaderList(headers = {}) {
+  const entries = Object.entries(headers).map((entry) => entry.map(createName));
+  return entries.length > 0 ? createDefinitions(entries) : null;
 }
 
 export function createDisclosure(label, content) {

@@ -1,8 +1,9 @@
 // One run: its description, its actions and its timeline.
 
-import {createRunActions} from './actions.js';
+import {createRunActions, PARKED_CANCEL_EXPLANATION} from './actions.js';
 import {requestJson} from './api.js';
 import {
+  createAlert,
   createBadge,
   createButton,
   createCard,
@@ -14,15 +15,23 @@ import {
   createName,
   createRunLink,
   isDialogOpen,
+  joinWithCommas,
 } from './dom.js';
 import {formatNumber, formatTime} from './format.js';
-import {createEmbeddedPayload} from './payload.js';
-import {createFailure, createTimeline, describeIteration, describeWait} from './timeline.js';
+import {createEmbeddedPayload, createHeaderList, createLazyDisclosure} from './payload.js';
+import {
+  createDiscardedHistory,
+  createFailure,
+  createTimeline,
+  describeIteration,
+  describeWait,
+} from './timeline.js';
 
 /** Covers the handler's reaction to a change that was just made on this page. */
 const CLOSE_WAIT_MS = 3000;
 
-export async function createRunView({parameters, signal, reload}) {
+export async function createRunView(view) {
+  const {parameters, signal, reload} = view;
   const path = ['v1', 'runs', parameters.get('id') ?? ''];
   const run = await requestJson(path);
   if (run.closedAt == null) {
@@ -53,15 +62,75 @@ export async function createRunView({parameters, signal, reload}) {
     ),
   );
   const cause = run.failure && createCard('Cause', createFailure(run.failure));
+  const headers = createHeaderList(run.headers);
   return [
     createHeading([createName(run.runId), createBadge(run.status)], actions),
+    run.noWorker && createAlert(['No worker hosts the workflow ', createName(run.workflow), '.']),
+    run.status === 'parked' &&
+      run.cancelRequested &&
+      createAlert(`The cancellation is recorded. ${PARKED_CANCEL_EXPLANATION}`),
     createElement(
       'div.columns',
       {},
-      await createTimeline(run, reload),
-      createElement('div.stack', {}, cause, createDetails(run), loops, values),
+      createElement(
+        'div.stack.state',
+        {},
+        cause,
+        run.retryingStep && createRetryCard(run.retryingStep),
+        run.permitRequest && createLimitCard(run.permitRequest),
+        createDetails(run),
+        loops,
+        values,
+        headers && createCard('Headers', headers),
+      ),
+      createElement(
+        'div.stack',
+        {},
+        await createTimeline(run, view),
+        run.resets.toReversed().map((reset) => createResetCard(run, reset, signal)),
+      ),
     ),
   ];
+}
+
+function createRetryCard({name, failure, failedAt, nextAttemptAt}) {
+  return createCard(
+    ['Retrying step ', createName(name)],
+    failure && createFailure(failure),
+    createDefinitions([
+      ['Last failure', formatTime(failedAt)],
+      ['Next attempt', nextAttemptAt == null ? 'Due or in progress' : formatTime(nextAttemptAt)],
+    ]),
+  );
+}
+
+function createLimitCard({step, requestedAt, limits}) {
+  const describeLimit = ({name, count, perSecond, usedCount, waitingCount}) => [
+    count == null ? 'Rate limit' : 'Concurrency limit',
+    [
+      createName(name),
+      count == null ? `: ${perSecond} a second` : `: ${formatNumber(count)} at once`,
+      count != null && usedCount != null && `, ${formatNumber(usedCount)} in use`,
+      waitingCount != null && `, ${formatNumber(waitingCount)} waiting`,
+    ],
+  ];
+  return createCard(
+    ['Step ', createName(step), ' waits for a limit'],
+    createDefinitions([...limits.map(describeLimit), ['Since', formatTime(requestedAt)]]),
+  );
+}
+
+function createResetCard(run, reset, signal) {
+  return createCard(
+    [`Reset ${reset.number} `, reset.forced && createBadge('forced')],
+    createDefinitions([
+      ['Time', formatTime(reset.resetAt)],
+      ['Discarded entries', `${formatNumber(reset.discardedCount)} from position ${reset.position}`],
+      ['Idempotency keys', reset.newIdempotencyKeys && 'New'],
+      ['Failure', createFailure(reset.failure)],
+    ]),
+    createLazyDisclosure('Discarded history', () => createDiscardedHistory(run, reset, signal)),
+  );
 }
 
 function createDetails(run) {
@@ -75,7 +144,6 @@ function createDetails(run) {
     ['Started', formatTime(run.startedAt)],
     ['Closed', formatTime(run.closedAt)],
     ['Waiting', run.openWait && describeWait(run.openWait)],
-    ['Retrying step', run.openWait?.retriedStep && createName(run.openWait.retriedStep)],
     ['Cancellation', run.cancelRequested && 'Requested'],
     ['Timeouts', holds.length > 0 && `held for ${holds.join(' and ')}`],
     ['Keys', createKeyLinks(run, false)],
@@ -92,5 +160,5 @@ function createDetails(run) {
 
 function createKeyLinks(run, isSubscription) {
   const keys = (run.keys ?? []).filter(({subscription}) => subscription === isSubscription);
-  return keys.length > 0 && keys.flatMap(({key}, index) => [index > 0 && ', ', createKeyLink(key)]);
+  return keys.length > 0 && joinWithCommas(keys.map(({key}) => createKeyLink(key)));
 }

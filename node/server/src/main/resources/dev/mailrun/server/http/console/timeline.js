@@ -4,9 +4,7 @@ import {createDeadLetterActions} from './actions.js';
 import {requestJson} from './api.js';
 import {createDeadLetterDetail} from './dead-letter-detail.js';
 import {
-  createAlert,
   createBadge,
-  createButton,
   createCard,
   createElement,
   createKeyLink,
@@ -15,6 +13,7 @@ import {
   getTone,
 } from './dom.js';
 import {formatDuration, formatTime} from './format.js';
+import {createPagingFooter} from './loading.js';
 import {
   createDisclosure,
   createEmbeddedPayload,
@@ -24,6 +23,9 @@ import {
 } from './payload.js';
 
 const PAGE_SIZE = 200;
+const CHILD_EVENT_PREFIX = 'mailrun:child:';
+
+const HISTORY_IDENTITY = ['instanceId', 'generation', 'resetCount'];
 
 const KEY_OPERATIONS = {
   claim: 'Claim key ',
@@ -31,39 +33,62 @@ const KEY_OPERATIONS = {
   release: 'Release key ',
 };
 
-export async function createTimeline(run, reload) {
+export async function createTimeline(run, view) {
   const mailbox = createSource('events', 'events', run.eventCount);
   const history = createSource('history', 'entries', run.historyLength);
-  const list = createElement('ol.timeline');
-  const footer = createElement('div.footer');
-
-  async function loadPages() {
-    footer.replaceChildren('Loading…');
-    const results = await Promise.allSettled(
-      [mailbox, history].map((source) => loadPage(run, source)),
-    );
-    const alerts = results
-      .filter(({reason}) => reason)
-      .map(({reason}) => createAlert(reason.message));
-    list.replaceChildren(...mergeItems(run, mailbox, history, reload).map(createListItem));
-    const complete = mailbox.pageToken === null && history.pageToken === null;
-    footer.replaceChildren(
-      ...alerts,
-      complete ? describeOmissions(run) : createButton('Load more', loadPages),
-    );
-  }
-
-  await loadPages();
+  const content = await createPagedList(
+    run,
+    [mailbox, history],
+    () => mergeItems(run, mailbox, history, view.reload),
+    describeOmissions(run),
+    view,
+  );
   const lanes = createElement(
     'div.lanes',
     {},
     ['Time (UTC)', 'Mailbox', 'Handler'].map((title) => createElement('span', {}, title)),
   );
-  return createCard('Timeline', lanes, list, footer);
+  return createCard('Timeline', lanes, content);
+}
+
+/** Returns the list of the history entries that `reset` has discarded. */
+export async function createDiscardedHistory(run, reset, signal) {
+  const history = createSource('history', 'entries', reset.discardedCount, {reset: reset.number});
+  const getItems = () => history.items.flatMap((entry) => describeEntry(run, entry));
+  const content = await createPagedList(run, [history], getItems, '', {signal});
+  return createElement('div.discarded', {}, content);
+}
+
+async function createPagedList(run, sources, getItems, endText, view) {
+  const list = createElement('ol.timeline');
+  const loadPages = async () => {
+    // A retry must not start while a request of this attempt is in progress.
+    const results = await Promise.allSettled(sources.map((source) => loadPage(run, source)));
+    const failure = results.find(({reason}) => reason);
+    if (failure) {
+      throw failure.reason;
+    }
+  };
+  const footer = await createPagingFooter(
+    {
+      loadPage: loadPages,
+      render: () => list.replaceChildren(...getItems().map(createListItem)),
+      describeEnd: () => (sources.every(({pageToken}) => pageToken === null) ? endText : null),
+    },
+    view,
+  );
+  return [list, footer];
+}
+
+/** A child's outcome is an event with a reserved name. */
+function createEventName(name) {
+  return name.startsWith(CHILD_EVENT_PREFIX)
+    ? ['child ', createRunLink(name.slice(CHILD_EVENT_PREFIX.length))]
+    : createName(name);
 }
 
 export function describeWait({names, deadline, postponedMs}) {
-  const events = names.flatMap((name, index) => [index === 0 ? 'for ' : ' or ', createName(name)]);
+  const events = names.map((name, index) => [index === 0 ? 'for ' : ' or ', createEventName(name)]);
   return deadline == null
     ? events
     : [...events, ` until ${formatDeadline(deadline, postponedMs)}`];
@@ -92,8 +117,8 @@ export function createFailure({type, message, stackTrace}) {
   );
 }
 
-function createSource(resource, field, itemCount) {
-  return {resource, field, itemCount, items: [], pageToken: ''};
+function createSource(resource, field, itemCount, query = {}) {
+  return {resource, field, itemCount, query, items: [], pageToken: ''};
 }
 
 /**
@@ -104,10 +129,10 @@ async function loadPage(run, source) {
   if (source.pageToken === null) {
     return;
   }
-  const query = {pageToken: source.pageToken, pageSize: PAGE_SIZE};
+  const query = {...source.query, pageToken: source.pageToken, pageSize: PAGE_SIZE};
   const page = await requestJson(['v1', 'runs', run.runId, source.resource], {query});
-  if ((page.generation ?? run.generation) !== run.generation) {
-    throw new Error('The run has continued as new. Refresh to see its current history.');
+  if (HISTORY_IDENTITY.some((field) => (page[field] ?? run[field]) !== run[field])) {
+    throw new Error('The run has continued as new or was reset. Refresh to see its current history.');
   }
   source.items.push(...page[source.field].slice(0, source.itemCount - source.items.length));
   source.pageToken = source.items.length < source.itemCount ? (page.nextPageToken ?? null) : null;
@@ -138,9 +163,15 @@ function mergeItems(run, mailbox, history, reload) {
   const title = run.terminated ? 'Run terminated' : 'Run closed';
   const end =
     run.closedAt == null ? [] : [{time: run.closedAt, lane: 'handler', state: run.status, title}];
+  const resets = run.resets.map((reset) => ({
+    time: reset.resetAt,
+    lane: 'handler',
+    state: reset.forced ? 'forced' : 'reset',
+    title: `Reset ${reset.number} to position ${reset.position}`,
+  }));
   // The sort is stable, so within one millisecond an event precedes the outcome that it caused.
   const getSortKey = (item) => item.sortKey ?? item.time;
-  return [start, ...eventItems, ...entryItems, ...end]
+  return [start, ...resets, ...eventItems, ...entryItems, ...end]
     .filter((item) => item.time <= horizon)
     .sort((first, second) => getSortKey(first) - getSortKey(second) || 0);
 }
@@ -160,7 +191,7 @@ function describeEvent(run, event, entries, reload) {
     time: event.acceptedAt,
     lane: 'mailbox',
     state,
-    title: [`#${event.sequence} `, createName(event.name)],
+    title: [`#${event.sequence} `, createEventName(event.name)],
     details: [
       createElement('p.muted', {}, 'Reference ID ', createName(event.referenceId)),
       event.key != null && createElement('p.muted', {}, 'Sent to key ', createKeyLink(event.key)),
@@ -177,7 +208,13 @@ function describeEvent(run, event, entries, reload) {
   };
 }
 
+/** The first item of an entry shows its position, which a reset takes. */
 function describeEntry(run, entry) {
+  const [first, ...others] = [describeEntryContent(run, entry)].flat();
+  return [{...first, position: entry.position}, ...others];
+}
+
+function describeEntryContent(run, entry) {
   const item = {time: entry.recordedAt ?? Infinity, lane: 'handler'};
   switch (entry.type) {
     case 'wait':
@@ -256,6 +293,7 @@ function describeMarker(run, {kind, name, value}) {
 /** An outcome is placed at the time of its recording, which a hold puts after the deadline. */
 function describeWaitEntry(wait) {
   const isSleep = wait.names.length === 0;
+  const sleep = wait.retriedStep ? ['Backoff of step ', createName(wait.retriedStep)] : 'Sleep';
   const timeout =
     wait.deadline == null
       ? 'No timeout'
@@ -264,7 +302,7 @@ function describeWaitEntry(wait) {
     time: wait.openedAt,
     lane: 'handler',
     state: wait.outcome == null ? 'waiting' : undefined,
-    title: isSleep ? 'Sleep' : ['Wait ', ...describeWait({names: wait.names})],
+    title: isSleep ? sleep : ['Wait ', ...describeWait({names: wait.names})],
     details: [
       createElement('p.muted', {}, timeout, wait.closeOnTimeout && ', then refuse the event'),
     ],
@@ -284,26 +322,32 @@ function describeWaitEntry(wait) {
     Object.assign(
       outcome,
       isSleep
-        ? {state: undefined, title: 'Sleep ended'}
+        ? {state: undefined, title: [sleep, ' ended']}
         : {title: ['No event ', ...describeWait({names: wait.names})]},
     );
   } else if (wait.outcome === 'event') {
     outcome.state = 'received';
     outcome.title =
       wait.events.length === 1
-        ? [`Read #${wait.events[0].sequence} `, createName(wait.events[0].name)]
+        ? [`Read #${wait.events[0].sequence} `, createEventName(wait.events[0].name)]
         : `Read ${wait.events.length} events, #${wait.events[0].sequence} to #${wait.events.at(-1).sequence}`;
   }
   return [opening, outcome];
 }
 
-function createListItem({time, lane, state, title, details = []}, index, items) {
+function createListItem({time, lane, state, title, position, details = []}, index, items) {
   const [date, clock] = time === Infinity ? [] : formatTime(time).split(' ');
   const isNewDate = index === 0 || !formatTime(items[index - 1].time).startsWith(date);
   return createElement(
     `li.${lane}.${getTone(state)}`,
     {},
-    createElement('time', {}, isNewDate && createElement('small', {}, date), clock),
+    createElement(
+      'time',
+      {},
+      isNewDate && createElement('small', {}, date),
+      clock,
+      position != null && createElement('i', {}, `position ${position}`),
+    ),
     createElement(
       'div.item',
       {},

@@ -1,0 +1,89 @@
+// The reset of one failed run: a dry run, then the reset or the reason for its refusal.
+
+import {postJson} from './api.js';
+import {createCheckbox, createInput, openDryRunDialog} from './dialog.js';
+import {createAlert, createButton, createElement, createName} from './dom.js';
+import {formatCount} from './format.js';
+
+export const RESET_EXPLANATION =
+  'A reset reopens a failed run at its failed step. Deploy the fix first, or the run fails again.';
+
+export const FORCE_ACKNOWLEDGEMENT =
+  'I accept that effects, such as a shipment or a refund, may repeat. Force also overrides the risks that follow the first reason.';
+
+export function createResetFields() {
+  return [
+    createCheckbox('Hold timeouts, until refused events are sent again', 'holdTimeouts'),
+    createCheckbox('Give further steps new idempotency keys', 'newIdempotencyKeys'),
+  ];
+}
+
+/** The preconditions confine the request to the failure of `run` that the user has seen. */
+export function createResetBody({position, holdTimeouts, newIdempotencyKeys, force}, run) {
+  return {
+    position: position ? Number(position) : undefined,
+    holdTimeouts: Boolean(holdTimeouts),
+    newIdempotencyKeys: Boolean(newIdempotencyKeys),
+    force: Boolean(force),
+    instanceId: run.instanceId,
+    closedAt: run.closedAt,
+  };
+}
+
+export function createResetButton(run, reload) {
+  const dialog = {
+    title: ['Reset ', createName(run.runId)],
+    explanation: RESET_EXPLANATION,
+    startDryRun: (values, steps) => offerReset(run, values, steps),
+  };
+  return createButton('Reset', () => {
+    const position = createInput('First history position to discard', 'position', {
+      type: 'number',
+      min: 0,
+      placeholder: 'The failed step',
+    });
+    openDryRunDialog({...dialog, fields: [position, ...createResetFields()]}, reload)
+      .querySelector('form')
+      .requestSubmit();
+  });
+}
+
+async function offerReset(run, values, {output, confirm}) {
+  const requestReset = (fields) =>
+    postJson(['v1', 'runs', run.runId, 'reset'], {...createResetBody(values, run), ...fields});
+
+  async function offerStep(force) {
+    const {position} = await requestReset({force, dryRun: true});
+    const discarded = formatCount(run.historyLength - position, 'history entry', 'history entries');
+    const applyReset = () =>
+      requestReset({force}).then(
+        (answer) => `Outcome: reset to position ${answer.position}`,
+        force ? undefined : showRefusal,
+      );
+    output.append(
+      createElement(
+        'p',
+        {},
+        `A ${force ? 'forced ' : ''}reset discards ${discarded}, from position ${position}.`,
+      ),
+      confirm(force ? 'Force reset' : 'Reset run', force && FORCE_ACKNOWLEDGEMENT, applyReset),
+    );
+  }
+
+  /** Offers force only if a forced dry run passes. */
+  async function showRefusal(error) {
+    if (error.code !== 'reset_refused') {
+      throw error;
+    }
+    output.replaceChildren(createAlert(error.message));
+    await offerStep(true).catch((forcedError) => {
+      if (forcedError.code !== 'reset_refused') {
+        throw forcedError;
+      }
+      const reason = forcedError.message === error.message ? '' : ` ${forcedError.message}`;
+      output.append(createElement('p.muted', {}, `Force does not override this.${reason}`));
+    });
+  }
+
+  await offerStep(false).catch(showRefusal);
+}
