@@ -134,3 +134,8 @@ groups:
         expr: min(mailrun_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: Run 'mailrun credentials renew'}
+      - alert: MailrunCredentialsInvalid
+        expr: mailrun_credentials_invalid > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: Changed credentials or webhooks are not in effect; see the log}

@@ -37,6 +37,7 @@ public final class KeyRouting {
         .setRunId(
             route.hasRun() ? route.getRun().getRunId() : Keys.formatRecordId(address.getKey()))
         .setSend(event.toBuilder().setKey(address))
+        .setCallerPrefix(send.getCallerPrefix())
         .build();
   }
 
@@ -53,9 +54,11 @@ public final class KeyRouting {
             .build();
   }
 
-  /** Adds the ID of the run that has given {@code answer} to an attempt. */
+  /** Adds the ID of the run that has given {@code answer}, unless the caller may not reach it. */
   public static CommandResult addRunId(Command attempt, CommandResult answer) {
-    return attempt.getSend().hasKey() && !Keys.isRecordId(attempt.getRunId())
+    return attempt.getSend().hasKey()
+            && !Keys.isRecordId(attempt.getRunId())
+            && Prefixes.matchesId(attempt.getCallerPrefix(), attempt.getRunId())
         ? answer.toBuilder().setKey(KeyAnswer.newBuilder().setRunId(attempt.getRunId())).build()
         : answer;
   }

@@ -22,12 +22,16 @@ public final class Queries {
     return query.hasSearchRuns() ? query.getSearchRuns() : query.getListRuns();
   }
 
+  public static ListDeadLetters getDeadLetterFilter(Query query) {
+    return query.hasSearchDeadLetters() ? query.getSearchDeadLetters() : query.getListDeadLetters();
+  }
+
   /** Returns the cursor of a listing, or null if {@code query} concerns one run. */
   public static @Nullable ListCursor findCursor(Query query) {
     return switch (query.getKindCase()) {
       case LIST_RUNS -> query.getListRuns().getCursor();
       case SEARCH_RUNS -> query.getSearchRuns().getCursor();
-      case LIST_DEAD_LETTERS -> query.getListDeadLetters().getCursor();
+      case LIST_DEAD_LETTERS, SEARCH_DEAD_LETTERS -> getDeadLetterFilter(query).getCursor();
       default -> null;
     };
   }

@@ -49,7 +49,7 @@ public final class QueryHandlers {
       case GET_REPLY -> new GetReplyHandler();
       case READ_HISTORY -> new ReadHistoryHandler();
       case LIST_RUNS, SEARCH_RUNS -> new ListRunsHandler();
-      case LIST_DEAD_LETTERS -> new ListDeadLettersHandler();
+      case LIST_DEAD_LETTERS, SEARCH_DEAD_LETTERS -> new ListDeadLettersHandler();
       case FIND_RECEIVER -> new FindReceiverHandler();
       case READ_KEY_REFERENCES -> new ReadKeyReferencesHandler();
       case FIND_KEY_ROUTES -> new FindKeyRoutesHandler();
@@ -75,7 +75,7 @@ public final class QueryHandlers {
   /** Returns whether a cluster at state machine {@code version} answers {@code query}. */
   public static boolean isSupported(Query query, int version) {
     return version > Limits.MIN_SUPPORTED_VERSION
-        || !(query.hasSearchRuns() || query.hasReadChanges());
+        || !(query.hasSearchRuns() || query.hasSearchDeadLetters() || query.hasReadChanges());
   }
 
   /** Returns the refusal of {@code query}, or null if it is valid. */

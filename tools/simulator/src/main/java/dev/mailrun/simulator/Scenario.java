@@ -71,6 +71,7 @@ enum Scenario {
   PIPELINING(PipeliningScenario::run),
   BATCHES(BatchScenario::run),
   LABELS(LabelScenario::run),
+  PREFIXES(PrefixScenario::run),
   REPAIR(RepairScenario::run),
   TIMEOUT_HOLD(TimeoutHoldScenario::run),
   REPLIES(ReplyScenario::run, ReplyScenario::drawShape),

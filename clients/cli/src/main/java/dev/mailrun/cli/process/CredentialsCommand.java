@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,8 +18,8 @@ import picocli.CommandLine.Spec;
 /** {@code mailrun credentials}. It prints file names, and never a secret. */
 @Command(description = "Generate the certificates and access tokens of a cluster.")
 public final class CredentialsCommand {
-  private static final String RESTART_NOTICE =
-      "Copy %s to every node, and restart the nodes one at a time.%n";
+  private static final String COPY_NOTICE =
+      "Copy %s to every node and gateway. They load it within seconds.%n";
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -67,13 +68,20 @@ public final class CredentialsCommand {
               names = "--rights",
               required = true,
               paramLabel = "LIST",
-              description = "One or more of send, worker, read and admin, separated by commas.")
-          String permissions)
+              description =
+                  "One or more of send, worker, read, operate, metrics and admin, separated by commas.")
+          String permissions,
+      @Option(
+              names = "--prefix",
+              paramLabel = "PREFIX",
+              description =
+                  "Confine the token to run IDs, keys, workflows and limit names that start with PREFIX.")
+          @Nullable String prefix)
       throws IOException {
     var credentials = new CredentialsDirectory(directory);
-    credentials.addToken(name, TokenTable.parsePermissions(permissions));
+    credentials.addToken(name, TokenTable.parsePermissions(permissions), prefix);
     print("Wrote %s%n", credentials.getTokenFile(name));
-    print(RESTART_NOTICE, credentials.getNodeDirectory());
+    print(COPY_NOTICE, credentials.getNodeDirectory());
   }
 
   @Command(name = "renew", description = "Replace the node certificate; list all hosts again.")
@@ -82,7 +90,7 @@ public final class CredentialsCommand {
       throws IOException, GeneralSecurityException {
     var credentials = new CredentialsDirectory(directory);
     credentials.renewCertificate(certificate.hosts, certificate.validity);
-    print(RESTART_NOTICE, credentials.getNodeDirectory());
+    print(COPY_NOTICE, credentials.getNodeDirectory());
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -1,7 +1,6 @@
 package dev.mailrun.cli.process;
 
 import dev.mailrun.server.security.NodeSecurity;
-import dev.mailrun.server.security.Webhook;
 import dev.mailrun.transport.netty.Addresses;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -62,7 +61,11 @@ class ListenOptions {
     }
     NodeSecurity security =
         credentials == null ? NodeSecurity.NONE : NodeSecurity.load(credentials);
-    return webhooksFile == null ? security : security.withWebhooks(Webhook.loadAll(webhooksFile));
+    if (webhooksFile != null) {
+      security = security.withWebhooks(webhooksFile);
+    }
+    security.startReloading();
+    return security;
   }
 
   InetAddress resolveListenHost() throws IOException {

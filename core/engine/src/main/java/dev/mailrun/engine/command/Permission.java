@@ -7,7 +7,12 @@ public enum Permission {
   /** Executes tasks, and reads the histories that they need. */
   WORKER,
   READ,
-  /** Cancels, terminates and resumes runs, resolves dead letters and manages the cluster. */
+  /**
+   * Cancels, terminates, resumes and resets runs, holds their timeouts, and resolves dead letters.
+   */
+  OPERATE,
+  METRICS,
+  /** Manages the cluster and its backups. */
   ADMIN,
   /** Delivers the commands of an outbox and the steps of a restore. Only nodes have it. */
   NODE

@@ -11,7 +11,7 @@ import dev.mailrun.protocol.Command;
 public final class AcknowledgeHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return Permission.ADMIN;
+    return Permission.OPERATE;
   }
 
   @Override

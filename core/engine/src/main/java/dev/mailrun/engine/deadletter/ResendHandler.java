@@ -21,7 +21,7 @@ import dev.mailrun.protocol.ResendDeadLetter;
 public final class ResendHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return Permission.ADMIN;
+    return Permission.OPERATE;
   }
 
   @Override

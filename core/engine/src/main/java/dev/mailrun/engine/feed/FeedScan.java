@@ -14,7 +14,7 @@ import dev.mailrun.protocol.ChangeFilter;
 import dev.mailrun.protocol.ChangeRange;
 import dev.mailrun.protocol.ChangeSlice;
 import dev.mailrun.protocol.FeedPosition;
-import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.Prefixes;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.feed.FeedPositions;
 import java.nio.ByteBuffer;
@@ -126,8 +126,6 @@ public final class FeedScan {
     int runSlot = Slots.computeSlot(change.getRunId());
     return runSlot >= filter.getFirstSlot()
         && runSlot < filter.getEndSlot()
-        && Keys.removePrefix(change.getRunId()).startsWith(filter.getPrefix())
-        && (Keys.isRecordId(change.getRunId())
-            || change.getWorkflow().startsWith(filter.getPrefix()));
+        && Prefixes.matchesRun(filter.getPrefix(), change.getRunId(), change.getWorkflow());
   }
 }

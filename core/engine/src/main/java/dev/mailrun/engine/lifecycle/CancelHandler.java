@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class CancelHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return command.getCancel().hasParent() ? Permission.NODE : Permission.ADMIN;
+    return command.getCancel().hasParent() ? Permission.NODE : Permission.OPERATE;
   }
 
   @Override

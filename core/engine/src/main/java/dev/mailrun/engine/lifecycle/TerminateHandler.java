@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class TerminateHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return command.getTerminate().hasParent() ? Permission.NODE : Permission.ADMIN;
+    return command.getTerminate().hasParent() ? Permission.NODE : Permission.OPERATE;
   }
 
   @Override

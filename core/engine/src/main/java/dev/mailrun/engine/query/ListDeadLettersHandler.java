@@ -3,6 +3,7 @@ package dev.mailrun.engine.query;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class ListDeadLettersHandler extends ListingHandler {
       Query query,
       LogContext context,
       QueryResult.Builder page) {
-    return new DeadLetterListing(store, query.getListDeadLetters(), page).fillPage(keys, startKey);
+    return new DeadLetterListing(store, Queries.getDeadLetterFilter(query), page)
+        .fillPage(keys, startKey);
   }
 }

@@ -35,6 +35,7 @@ public final class ListRunsHandler extends ListingHandler {
     checkText("workflow", filter.getWorkflow(), Limits.MAX_NAME_BYTES);
     check(filter.getStatus() != RunStatus.UNRECOGNIZED, "status is not a known run status");
     LabelChecks.checkFilterLabels(filter.getLabelsList());
+    checkText("prefix", filter.getPrefix(), Limits.MAX_NAME_BYTES);
     checkText("waitingFor", filter.getWaitingFor(), Limits.MAX_NAME_BYTES);
     checkText("failureType", filter.getFailureType(), Limits.MAX_NAME_BYTES);
     checkText("retryingStep", filter.getRetryingStep(), Limits.MAX_NAME_BYTES);

@@ -57,6 +57,7 @@ record RunConditions(ListRuns filter, ScanBudget budget) {
 
   boolean matchesRun(Run run, RunDescription description) {
     return (filter.getStatusValue() == 0 || description.getStatus() == filter.getStatus())
+        && description.getWorkflow().startsWith(filter.getPrefix())
         && (filter.getWorkflow().isEmpty()
             || description.getWorkflow().equals(filter.getWorkflow()))
         && (!filter.hasStartedAfter() || description.getStartedAt() > filter.getStartedAfter())

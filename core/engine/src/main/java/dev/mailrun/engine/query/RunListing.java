@@ -1,5 +1,7 @@
 package dev.mailrun.engine.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.index.ListingIndex;
@@ -9,6 +11,7 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.Prefixes;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
@@ -111,20 +114,47 @@ final class RunListing {
     }
     while (!groups.isEmpty()) {
       StatusGroup group = groups.remove();
-      if (page.isFull()) {
+      if (!filter.getPrefix().isEmpty() && skipOtherPrefix(slot, group)) {
+        if (group.seekRanges()) {
+          groups.add(group);
+        }
+      } else if (page.isFull()) {
         return group.position;
-      }
-      if ((!group.isMatch || visitRun(slot, group)) && group.seekRanges()) {
+      } else if ((!group.isMatch || visitRun(slot, group)) && group.seekRanges()) {
         groups.add(group);
       }
     }
     return null;
   }
 
+  /**
+   * Advances {@code group} if its run is outside the filter's prefix, so that no cursor reveals
+   * that run. Workflows are ordered by length first, so it takes one seek for each length.
+   */
+  private boolean skipOtherPrefix(int slot, StatusGroup group) {
+    DueIndex.Entry entry = decodePosition(slot, group.position);
+    if (Prefixes.matchesRun(filter.getPrefix(), entry.runId(), entry.workflow())) {
+      return false;
+    }
+    if (entry.workflow().startsWith(filter.getPrefix())) {
+      group.position = Arrays.copyOf(group.position, group.position.length + 1);
+      return true;
+    }
+    int paddingBytes =
+        Math.max(0, entry.workflow().getBytes(UTF_8).length - filter.getPrefixBytes().size());
+    String first = filter.getPrefix() + "\0".repeat(paddingBytes);
+    boolean isAhead = Arrays.compareUnsigned(encodePosition(first, 0), group.position) > 0;
+    group.position = encodePosition(isAhead ? first : first + "\0", 0);
+    return true;
+  }
+
+  private static DueIndex.Entry decodePosition(int slot, byte[] position) {
+    return DueIndex.decodeKey(KeyReader.joinKey(Slots.encodeKeyPrefix(slot), position));
+  }
+
   /** Moves {@code group} past its run and no other match. Returns false if none can follow. */
   private boolean visitRun(int slot, StatusGroup group) {
-    DueIndex.Entry entry =
-        DueIndex.decodeKey(KeyReader.joinKey(Slots.encodeKeyPrefix(slot), group.position));
+    DueIndex.Entry entry = decodePosition(slot, group.position);
     if (!filter.getWorkflow().isEmpty() && !entry.workflow().equals(filter.getWorkflow())) {
       return false;
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResetHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return Permission.ADMIN;
+    return Permission.OPERATE;
   }
 
   @Override

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResumeHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return Permission.ADMIN;
+    return Permission.OPERATE;
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.List;
 public final class TimeoutHoldHandler extends RunCommandHandler {
   @Override
   public Permission getPermission(Command command) {
-    return Permission.ADMIN;
+    return Permission.OPERATE;
   }
 
   @Override

@@ -190,7 +190,7 @@ final class AssignmentTable {
       fail(
           assignment,
           FailureCommands.createRefusalReport(
-              assignment.run, command, "CommitRefused", refusal.getMessage()));
+              assignment, command, "CommitRefused", refusal.getMessage()));
       callback.accept(refusal);
     } else if (!assignment.tryAcceptCommit(command.getCommit())) {
       revoke(assignment);
@@ -228,8 +228,7 @@ final class AssignmentTable {
       assignment.build.onCommand(command);
       submitInPlaceOfWorker(
           assignment,
-          FailureCommands.createRefusalReport(
-              assignment.run, command, "VersionUnknown", objection));
+          FailureCommands.createRefusalReport(assignment, command, "VersionUnknown", objection));
     }
     return objection != null;
   }

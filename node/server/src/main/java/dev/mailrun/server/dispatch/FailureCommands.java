@@ -1,6 +1,5 @@
 package dev.mailrun.server.dispatch;
 
-import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
@@ -33,7 +32,8 @@ final class FailureCommands {
    * step results if those are valid, so that a retry does not repeat the steps.
    */
   static List<Command> createRefusalReport(
-      RunHandle run, Command refused, String type, String message) {
+      Assignment assignment, Command refused, String type, String message) {
+    RunHandle run = assignment.run;
     FailTask.Builder failure = run.createTaskFailure().setPark(true);
     List<HistoryEntry> entries = refused.getCommit().getEntriesList();
     int keptCount = entries.size();
@@ -52,7 +52,7 @@ final class FailureCommands {
     }
     Command commit = Command.newBuilder().setRunId(run.getRunId()).setCommit(steps).build();
     List<Command> commands = new ArrayList<>(2);
-    if (keptCount > 0 && CommandHandlers.validateCommand(commit) == null) {
+    if (keptCount > 0 && assignment.worker.link.validateCommand(commit) == null) {
       commands.add(commit);
       failure.setPosition(failure.getPosition() + keptCount);
     } else {

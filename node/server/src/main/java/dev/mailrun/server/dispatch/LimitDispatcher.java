@@ -214,6 +214,21 @@ final class LimitDispatcher {
         && (waiter.heldPermits == null || waiter.heldPermits.isValid());
   }
 
+  /** See {@link ExcludedRuns#tryExcludeRun}. */
+  boolean tryExcludeRun(RunHandle run) {
+    WorkerPool pool = poolsByWorkflow.apply(run.getWorkflow());
+    return pool != null && router.excludedRuns().tryExcludeRun(run.getRunId(), pool);
+  }
+
+  /** Yields the {@link ExcludedRuns} again. */
+  void rescanRuns() {
+    hasUnknownQueues = true;
+    for (LimitQueue queue : queuesByName.values()) {
+      queue.head.rescanIndex();
+      requestPoll(queue);
+    }
+  }
+
   boolean hasWorker(String workflow) {
     WorkerPool pool = poolsByWorkflow.apply(workflow);
     return pool != null && !pool.getSessions().isEmpty();

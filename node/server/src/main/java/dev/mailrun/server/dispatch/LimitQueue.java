@@ -207,6 +207,10 @@ final class LimitQueue {
         break;
       } else if (dispatcher.findWorker(waiter.run) != null) {
         return waiter;
+      } else if (dispatcher.tryExcludeRun(waiter.run)) {
+        iterator.remove();
+        waiter.release();
+        requestPoll();
       }
     }
     if (!waiters.isEmpty()) {

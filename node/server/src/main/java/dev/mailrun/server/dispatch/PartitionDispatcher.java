@@ -48,7 +48,11 @@ final class PartitionDispatcher implements Leadership.Service {
       Runnable onEnd) {
     this.leadership = leadership;
     this.router =
-        new TaskRouter(leadership, new RunHints(), leadership.getContext().loop().getNanoTime());
+        new TaskRouter(
+            leadership,
+            new RunHints(),
+            new ExcludedRuns(leadership.getContext().loop()),
+            leadership.getContext().loop().getNanoTime());
     this.reclaimWindow = new ReclaimWindow(leadership, reconnectPeriod);
     this.pauseDetector = new PauseDetector(leadership);
     this.builds = new BuildTracker(leadership, attachedWorkers);
@@ -189,6 +193,7 @@ final class PartitionDispatcher implements Leadership.Service {
     }
     builds.poll();
     retryRunsIfVersionsChanged();
+    router.excludedRuns().poll(this::rescanRuns);
     limits.poll(reclaimWindow.isOpen());
     for (WorkflowQueue queue : List.copyOf(activeQueues)) {
       queue.poll();
@@ -196,6 +201,14 @@ final class PartitionDispatcher implements Leadership.Service {
         activeQueues.remove(queue);
       }
     }
+  }
+
+  private void rescanRuns(String workflow) {
+    WorkflowQueue queue = activateQueue(workflow);
+    if (queue != null) {
+      queue.rescanRuns();
+    }
+    limits.rescanRuns();
   }
 
   /** A chosen version, or the end of the restored state, may release any parked run. */

@@ -15,7 +15,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers may get the task of a run, and builds that task. */
-record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
+record TaskRouter(
+    Leadership leadership, RunHints hints, ExcludedRuns excludedRuns, long termStartNanos) {
   /** From this many lost workers in a row, a run is suspected of killing them. */
   static final int SUSPECT_LOSS_COUNT = 2;
 
@@ -41,6 +42,7 @@ record TaskRouter(Leadership leadership, RunHints hints, long termStartNanos) {
     Set<String> excludedBuildIds = isRetryDue ? Set.of() : run.getCrashedBuildIdsIfParked();
     return worker ->
         acceptsCommits()
+            && run.getRunId().startsWith(worker.prefix)
             && worker.hello.getProtocolVersion() >= minVersion
             && !excludedBuildIds.contains(worker.hello.getBuildId());
   }

@@ -50,6 +50,7 @@ final class WorkerPool {
   private int assignedCount;
   private int recentTaskBytes;
   private int reportedRunCount;
+  private long prefixVersion;
 
   private record SentTask(Assignment assignment, long sentNanos) {}
 
@@ -60,10 +61,23 @@ final class WorkerPool {
   }
 
   void add(WorkerSession session) {
+    if (!mayTakeRun(session.prefix)) {
+      prefixVersion++;
+    }
     sessions.add(session);
     if (reportedRunCount > 0) {
       session.link.sendWaitingRunCount(workflow, reportedRunCount);
     }
+  }
+
+  /** Returns whether the token of an attached worker allows {@code runId}. */
+  boolean mayTakeRun(String runId) {
+    return hasWorker(worker -> runId.startsWith(worker.prefix));
+  }
+
+  /** Returns a number that increases when a worker may take run IDs that no other may. */
+  long getPrefixVersion() {
+    return prefixVersion;
   }
 
   void remove(WorkerSession session) {

@@ -31,7 +31,12 @@ public final class WorkerSession {
     /** Returns false while the connection has too much unsent data for another task. */
     boolean canSendTask();
 
-    /** Returns the result of {@link CommandHandlers#validateCommand}, which it may already know. */
+    /** Returns the prefix of the worker's token, which all of its workflows have. */
+    default String getPrefix() {
+      return "";
+    }
+
+    /** Returns the result of {@link CommandHandlers#validateCommand}, or a denial by the prefix. */
     @Nullable CommandResult validateCommand(Command command);
 
     void sendTask(Task task);
@@ -53,6 +58,7 @@ public final class WorkerSession {
 
   final Link link;
   final WorkerHello hello;
+  final String prefix;
 
   /** The highest {@code Request.first_cached_handler_number} so far. */
   long firstCachedHandlerNumber;
@@ -74,6 +80,7 @@ public final class WorkerSession {
   WorkerSession(Link link, WorkerHello hello) {
     this.link = link;
     this.hello = hello;
+    this.prefix = link.getPrefix();
     hello.getWorkflowsList().forEach(workflow -> usageByWorkflow.put(workflow, new Usage()));
   }
 

@@ -201,6 +201,12 @@ final class WorkflowQueue {
     return new DueRun(run.getRunId(), run.getSlot(), 0, run.getDueTime(getIndex(run)), readyTime);
   }
 
+  /** Yields the {@link ExcludedRuns} again. */
+  void rescanRuns() {
+    backlog.rescanIndex();
+    parked.rescanIndex();
+  }
+
   void retryParkedRuns(String buildId) {
     sweepsByBuildId.values().removeIf(sweep -> !pool.hasWorker(sweep.filter));
     sweepsByBuildId.putLast(buildId, new ParkedSweep(buildId));
@@ -363,7 +369,10 @@ final class WorkflowQueue {
     }
   }
 
-  /** Returns null if {@code run} needs no task, or if it was queued again for lack of a worker. */
+  /**
+   * Returns null if {@code run} needs no task, or if it was queued again or excluded for lack of a
+   * worker.
+   */
   private @Nullable WorkerSession findWorkerOrRequeue(Candidate candidate, RunHandle run) {
     if (!leadership.isActive()) {
       return null;
@@ -394,7 +403,7 @@ final class WorkflowQueue {
         && router.mayRetryOnSameBuild(run, run.getDueTime(index))) {
       worker = router.findWorker(run, pool, compatible);
     }
-    if (worker != null) {
+    if (worker != null || router.excludedRuns().tryExcludeRun(run.getRunId(), pool)) {
       return worker;
     }
     if (pool.findWorker(sweepFilter == null ? supportedWorkers : sweepFilter) == null) {

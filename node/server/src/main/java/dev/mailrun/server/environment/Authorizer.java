@@ -1,19 +1,15 @@
 package dev.mailrun.server.environment;
 
-import dev.mailrun.engine.command.Permission;
-import java.util.EnumSet;
-import java.util.Set;
-
-/** Maps access tokens to permissions. */
+/** Maps access tokens to grants. Any thread may call it. */
 public interface Authorizer {
   /** Grants every permission to every client, for a node without credentials. */
-  Authorizer OPEN = _ -> EnumSet.allOf(Permission.class);
+  Authorizer OPEN = _ -> Grant.ALL;
 
-  /** Returns no permissions for an unknown or empty token. */
-  Set<Permission> getPermissions(String token);
+  /** Returns {@link Grant#NONE} for an unknown or empty token. */
+  Grant getGrant(String token);
 
-  /** Returns the name under which the change feed shows the operations of {@code token}, or "". */
-  default String getTokenName(String token) {
-    return "";
+  /** Returns a number that increases after the grant of some token has changed. */
+  default long getVersion() {
+    return 0;
   }
 }

@@ -2,6 +2,7 @@ package dev.mailrun.server.http;
 
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.environment.Authorizer;
+import dev.mailrun.server.environment.Grant;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.NetUtil;
@@ -24,7 +25,7 @@ final class AccessControl {
 
   AccessControl(Authorizer authorizer, boolean loopback, Set<String> allowedHosts) {
     this.authorizer = authorizer;
-    this.anonymousPermissions = authorizer.getPermissions("");
+    this.anonymousPermissions = authorizer.getGrant("").permissions();
     this.loopback = loopback;
     this.allowedHosts = allowedHosts;
   }
@@ -38,33 +39,28 @@ final class AccessControl {
       checkOrigin(exchange);
       return;
     }
-    Set<Permission> permissions = getPermissions(exchange);
-    if (permissions.isEmpty()) {
+    String urlToken = exchange.getQueryParameter("token");
+    String token = urlToken == null ? readBearerToken(exchange) : urlToken;
+    Grant grant = authorizer.getGrant(token);
+    if (grant.permissions().isEmpty()) {
       throw new Problem(
           HttpResponseStatus.UNAUTHORIZED,
           "unauthenticated",
           "The request needs the header 'Authorization: Bearer TOKEN' with a valid token");
     }
-    if (!permissions.contains(permission)) {
+    if (urlToken != null && !grant.permissions().equals(Set.of(Permission.SEND))) {
+      throw createDenial(
+          "A token in the URL must have no right but 'send', because proxies log URLs");
+    }
+    if (!grant.hasPermission(permission)) {
       throw createDenial(
           "The token lacks the right '" + permission.name().toLowerCase(Locale.ROOT) + "'");
     }
-    if (permission != Permission.SEND) {
-      exchange.setTokenName(authorizer.getTokenName(readBearerToken(exchange)));
+    if (!grant.prefix().isEmpty() && !exchange.getRoute().supportsPrefix()) {
+      throw createDenial(
+          "This route concerns the whole cluster, and needs a token without a prefix");
     }
-  }
-
-  private Set<Permission> getPermissions(Exchange exchange) {
-    String urlToken = exchange.getQueryParameter("token");
-    if (urlToken != null) {
-      Set<Permission> permissions = authorizer.getPermissions(urlToken);
-      if (!Set.of(Permission.SEND).containsAll(permissions)) {
-        throw createDenial(
-            "A token in the URL must have no right but 'send', because proxies log URLs");
-      }
-      return permissions;
-    }
-    return authorizer.getPermissions(readBearerToken(exchange));
+    exchange.setCaller(token, grant);
   }
 
   /** Returns "" if the request has none. */
@@ -105,6 +101,10 @@ final class AccessControl {
     return NetUtil.isValidIpV4Address(name)
         || name.equalsIgnoreCase("localhost")
         || allowedHosts.contains(name.toLowerCase(Locale.ROOT));
+  }
+
+  Authorizer getAuthorizer() {
+    return authorizer;
   }
 
   private static Problem createDenial(String detail) {

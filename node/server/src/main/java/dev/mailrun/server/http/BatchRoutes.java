@@ -38,9 +38,9 @@ final class BatchRoutes {
           .maxNestingDepth(StreamReadConstraints.DEFAULT_MAX_DEPTH + ENVELOPE_DEPTH)
           .build();
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  BatchRoutes(RunService runs) {
+  BatchRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -66,7 +66,9 @@ final class BatchRoutes {
       }
     }
     runs.submitBatch(
-        sends, exchange.guard(results -> exchange.respond(describeResults(events, results))));
+        exchange,
+        sends,
+        exchange.guard(results -> exchange.respond(describeResults(events, results))));
   }
 
   private static List<BatchEvent> parseEvents(byte[] body) {

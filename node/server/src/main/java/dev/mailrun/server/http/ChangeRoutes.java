@@ -37,9 +37,9 @@ final class ChangeRoutes {
       List.of("started", "closed", "parked", "dead_letter", "operation");
   private static final Pattern SHARD = Pattern.compile("(\\d{1,5})/(\\d{1,5})");
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  ChangeRoutes(RunService runs) {
+  ChangeRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -145,7 +145,7 @@ final class ChangeRoutes {
     private final EventLoop loop;
     private final ListingQueries queries;
 
-    FeedEnvironment(RunService runs, Exchange exchange) {
+    FeedEnvironment(RunAccess runs, Exchange exchange) {
       loop = runs.getLoop();
       queries = new ListingQueries(runs, exchange);
     }

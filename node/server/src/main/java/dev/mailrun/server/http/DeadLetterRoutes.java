@@ -21,17 +21,17 @@ import java.util.concurrent.ThreadLocalRandom;
 final class DeadLetterRoutes {
   private static final String PATH = "/v1/dead-letters/{runId}/{sequence}";
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  DeadLetterRoutes(RunService runs) {
+  DeadLetterRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
   List<Route> getRoutes() {
     return List.of(
         Route.of(GET, "/v1/dead-letters", Permission.READ, this::listDeadLetters).withPaging(),
-        Route.of(POST, PATH + "/acknowledge", Permission.ADMIN, this::acknowledgeDeadLetter),
-        Route.of(POST, PATH + "/resend", Permission.ADMIN, this::resendDeadLetter));
+        Route.of(POST, PATH + "/acknowledge", Permission.OPERATE, this::acknowledgeDeadLetter),
+        Route.of(POST, PATH + "/resend", Permission.OPERATE, this::resendDeadLetter));
   }
 
   private void listDeadLetters(Exchange exchange) {
@@ -61,6 +61,7 @@ final class DeadLetterRoutes {
         AcknowledgeDeadLetter.newBuilder().setSequence(exchange.getPathNumber("{sequence}"));
     Response response = RunCommandRoutes.describeOutcome(HttpResponseStatus.OK, "acknowledged");
     runs.submit(
+        exchange,
         RunCommandRoutes.createCommand(exchange).setAcknowledgeDeadLetter(request).build(),
         ResultCallbacks.onCommandSuccess(exchange, _ -> exchange.respond(response)));
   }
@@ -81,6 +82,7 @@ final class DeadLetterRoutes {
             .setRequestToken(ThreadLocalRandom.current().nextLong() | 1);
 
     runs.submit(
+        exchange,
         RunCommandRoutes.createCommand(exchange).setResendDeadLetter(request).build(),
         exchange.guard(result -> exchange.respond(describeResend(result))));
   }

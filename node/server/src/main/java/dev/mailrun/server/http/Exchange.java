@@ -2,6 +2,7 @@ package dev.mailrun.server.http;
 
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.server.environment.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -29,7 +30,8 @@ public final class Exchange {
   private IntPredicate answerMemory = _ -> false;
   private Runnable cancellation = () -> {};
   private boolean answered;
-  private String tokenName = "";
+  private String token = "";
+  private Grant grant = Grant.NONE;
 
   Exchange(Route route, RequestTarget target, HttpHeaders headers, Consumer<Response> responder) {
     this.route = route;
@@ -42,13 +44,26 @@ public final class Exchange {
     return route;
   }
 
-  /** Returns the name of the caller's token. It is empty without credentials, and for a sender. */
-  String getTokenName() {
-    return tokenName;
+  /** Returns the caller's token, or "" for a public route and without credentials. */
+  String getToken() {
+    return token;
   }
 
-  void setTokenName(String name) {
-    tokenName = name;
+  Grant getGrant() {
+    return grant;
+  }
+
+  String getTokenName() {
+    return grant.name();
+  }
+
+  String getPrefix() {
+    return grant.prefix();
+  }
+
+  void setCaller(String newToken, Grant newGrant) {
+    token = newToken;
+    grant = newGrant;
   }
 
   /** Reserves memory for a part of the answer, until the answer is sent. */

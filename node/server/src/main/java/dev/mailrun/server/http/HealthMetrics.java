@@ -3,6 +3,8 @@ package dev.mailrun.server.http;
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.server.security.NodeSecurity;
+import dev.mailrun.server.security.Reloadable;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The meters of the process and of its replicas. They are sums over the node, so the number of time
@@ -28,21 +29,24 @@ final class HealthMetrics {
     this.member = member;
   }
 
-  static void register(
-      MeterRegistry registry, ClusterMember member, @Nullable Instant certificateExpiry) {
-    var metrics = new HealthMetrics(registry, member);
-    registerProcessMeters(registry);
-    metrics.registerReplicaMeters();
-    metrics.addGauge(
-        "mailrun.certificate.expiry.seconds",
-        "When the node certificate expires",
-        () ->
-            certificateExpiry == null
-                ? Double.POSITIVE_INFINITY
-                : (double) certificateExpiry.getEpochSecond());
+  static void register(MeterRegistry registry, ClusterMember member, NodeSecurity security) {
+    registerProcessMeters(registry, security);
+    new HealthMetrics(registry, member).registerReplicaMeters();
   }
 
-  static void registerProcessMeters(MeterRegistry registry) {
+  static void registerProcessMeters(MeterRegistry registry, NodeSecurity security) {
+    Supplier<Instant> expiry = security.certificateExpiry();
+    Gauge.builder(
+            "mailrun.certificate.expiry.seconds",
+            () ->
+                expiry == null ? Double.POSITIVE_INFINITY : (double) expiry.get().getEpochSecond())
+        .description("When the node certificate expires")
+        .register(registry);
+    Gauge.builder(
+            "mailrun.credentials.invalid",
+            () -> security.sources().stream().filter(Reloadable::hasError).count())
+        .description("How many of tokens, certificates and webhooks cannot be reloaded")
+        .register(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);

@@ -75,7 +75,7 @@ public final class HttpApi {
       Environment environment, String address, HttpSettings settings, NodeSecurity security)
       throws IOException {
     ClusterMember member = environment.member();
-    HealthMetrics.register(environment.registry(), member, security.certificateExpiry());
+    HealthMetrics.register(environment.registry(), member, security);
     List<Route> nodeRoutes =
         RouteTable.createNodeRoutes(
             member.getAdmin(),
@@ -107,7 +107,7 @@ public final class HttpApi {
       NodeSecurity security)
       throws IOException {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    HealthMetrics.registerProcessMeters(registry);
+    HealthMetrics.registerProcessMeters(registry, security);
     List<Route> routes =
         RouteTable.createGatewayRoutes(
             new ClusterRunService(loop, client, settings.requestTimeout()),

@@ -3,6 +3,8 @@ package dev.mailrun.server.http;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.server.environment.Authorizer;
+import dev.mailrun.server.environment.Grant;
 import dev.mailrun.transport.netty.Channels;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -66,6 +68,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean longPollAdmitted;
   private boolean hasToken;
   private boolean inputEnded;
+
+  /** The last token that a request has presented, and its grant at that time. */
+  private String token = "";
+
+  private Grant grant = Grant.NONE;
+
   private int responseBytes;
 
   HttpConnection(HttpServer server, Channel channel) {
@@ -158,6 +166,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Channels.abortChannel(channel);
   }
 
+  /** Gives no answer, because a request in progress may have taken effect. */
+  void evictIfGrantChanged(Authorizer authorizer) {
+    if (!token.isEmpty() && !authorizer.getGrant(token).equals(grant)) {
+      evict();
+    }
+  }
+
   void checkTimeout(long nowNanos) {
     if (nowNanos - deadlineNanos < 0) {
       return;
@@ -224,6 +239,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     server.admitRequest(this, head.uri());
     exchange = server.getRouter().openExchange(head, this::sendResponse);
     hasToken = exchange.getRoute().permission() != null;
+    if (hasToken) {
+      token = exchange.getToken();
+      grant = exchange.getGrant();
+    }
     if (exchange.isLongPoll()) {
       server.admitLongPoll();
       longPollAdmitted = true;

@@ -1,6 +1,7 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.server.environment.Authorizer;
 import dev.mailrun.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,9 +17,11 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -55,6 +58,8 @@ final class HttpServer {
   private final SequencedSet<HttpConnection> waitingConnections = new LinkedHashSet<>();
 
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Set<HttpConnection> connections = new HashSet<>();
+  private long checkedGrantVersion;
   private int longPollCount;
   private long coarseNanoTime;
   private String date = "";
@@ -82,6 +87,7 @@ final class HttpServer {
     }
     var connection = new HttpConnection(this, channel);
     connectionCount.incrementAndGet();
+    connections.add(connection);
     waitingConnections.add(connection);
     var limits =
         new HttpDecoderConfig()
@@ -95,6 +101,7 @@ final class HttpServer {
 
   void removeConnection(HttpConnection connection) {
     connectionCount.decrementAndGet();
+    connections.remove(connection);
     waitingConnections.remove(connection);
   }
 
@@ -147,7 +154,9 @@ final class HttpServer {
         "The node has reached its limit of " + limit * loopCount + " " + resource);
   }
 
-  /** Advances the coarse clock and applies the timeouts. It is called periodically. */
+  /**
+   * Advances the coarse clock and applies the timeouts and revocations. It is called periodically.
+   */
   @SuppressWarnings("JavaUtilDate") // DateFormatter takes no other type.
   void tick(long nowNanos) {
     retryAdvisor.advanceTime(nowNanos - coarseNanoTime);
@@ -155,6 +164,12 @@ final class HttpServer {
     date = DateFormatter.format(Date.from(Instant.now()));
     for (HttpConnection connection : List.copyOf(waitingConnections)) {
       connection.checkTimeout(nowNanos);
+    }
+    Authorizer authorizer = router.getAuthorizer();
+    long grantVersion = authorizer.getVersion();
+    if (grantVersion != checkedGrantVersion) {
+      checkedGrantVersion = grantVersion;
+      List.copyOf(connections).forEach(connection -> connection.evictIfGrantChanged(authorizer));
     }
   }
 

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The route that describes a key. {@link SendRoutes} has the send to one. */
 final class KeyQueryRoutes {
-  private final RunService runs;
+  private final RunAccess runs;
 
-  KeyQueryRoutes(RunService runs) {
+  KeyQueryRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -26,6 +26,7 @@ final class KeyQueryRoutes {
 
   private void describeKey(Exchange exchange) {
     runs.query(
+        exchange,
         Keys.createDescribe(exchange.getPathParameter("{key}")),
         ResultCallbacks.onQuerySuccess(exchange, result -> checkHolder(exchange, result.getKey())));
   }
@@ -37,6 +38,7 @@ final class KeyQueryRoutes {
     }
     KeyMember last = key.getLastHolder();
     runs.query(
+        exchange,
         Query.newBuilder()
             .setRunId(last.getRunId())
             .setDescribe(DescribeRun.getDefaultInstance())

@@ -37,14 +37,14 @@ final class ListingPage<T> {
   private final List<T> items = new ArrayList<>();
   private int queryCount;
 
-  private ListingPage(RunService runs, Exchange exchange, Listing<T> listing) {
+  private ListingPage(RunAccess runs, Exchange exchange, Listing<T> listing) {
     this.queries = new ListingQueries(runs, exchange);
     this.exchange = exchange;
     this.listing = listing;
     this.pageSize = Paging.getPageSize(exchange, DEFAULT_PAGE_SIZE);
   }
 
-  static <T> void answerRequest(RunService runs, Exchange exchange, Listing<T> listing) {
+  static <T> void answerRequest(RunAccess runs, Exchange exchange, Listing<T> listing) {
     new ListingPage<>(runs, exchange, listing).readFrom(Paging.getCursor(exchange));
   }
 

@@ -12,11 +12,11 @@ final class ListingQueries {
       createOverload("The node has no buffer space for the list");
   private static final QueryResult CANCELLED = createOverload("The client has left");
 
-  private final RunService runs;
+  private final RunAccess runs;
   private final Exchange exchange;
   private boolean cancelled;
 
-  ListingQueries(RunService runs, Exchange exchange) {
+  ListingQueries(RunAccess runs, Exchange exchange) {
     this.runs = runs;
     this.exchange = exchange;
     exchange.setCancellation(() -> cancelled = true);
@@ -28,7 +28,7 @@ final class ListingQueries {
     if (cancelled) {
       answer.complete(CANCELLED);
     } else {
-      runs.query(query, exchange.guard(result -> answer.complete(retainItems(result))));
+      runs.query(exchange, query, exchange.guard(result -> answer.complete(retainItems(result))));
     }
     return answer;
   }

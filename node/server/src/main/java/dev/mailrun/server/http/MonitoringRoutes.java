@@ -28,7 +28,7 @@ final class MonitoringRoutes {
     return List.of(
         Route.of(GET, "/health/ready", null, this::showReadiness),
         Route.of(GET, "/health/live", null, exchange -> sendStatus(exchange, "live")),
-        Route.of(GET, "/metrics", Permission.READ, this::showMetrics));
+        Route.of(GET, "/metrics", Permission.METRICS, this::showMetrics));
   }
 
   private void showReadiness(Exchange exchange) {

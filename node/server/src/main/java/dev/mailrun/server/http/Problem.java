@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_SLOT_MOVED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
@@ -48,8 +49,9 @@ public final class Problem extends RuntimeException {
   public static Problem fromResult(ResultCode result, String detail) {
     return switch (result) {
       case RESULT_CODE_INVALID_ARGUMENT -> new Problem(BAD_REQUEST, "invalid_argument", detail);
+      case RESULT_CODE_PERMISSION_DENIED -> new Problem(FORBIDDEN, "permission_denied", detail);
       // The caller has passed AccessControl, so another node refused the token of this node.
-      case RESULT_CODE_UNAUTHENTICATED, RESULT_CODE_PERMISSION_DENIED ->
+      case RESULT_CODE_UNAUTHENTICATED ->
           new Problem(SERVICE_UNAVAILABLE, "unavailable", "The leader has another node token");
       case RESULT_CODE_RUN_NOT_FOUND -> new Problem(NOT_FOUND, "run_not_found", detail);
       case RESULT_CODE_KEY_NOT_FOUND -> new Problem(NOT_FOUND, "key_not_found", detail);

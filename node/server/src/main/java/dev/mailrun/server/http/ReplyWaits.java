@@ -31,7 +31,7 @@ final class ReplyWaits {
    * pending and is no error.
    */
   static void answerSend(
-      RunService runs,
+      RunAccess runs,
       Exchange exchange,
       CommandResult result,
       Function<Json.FieldWriter, Response> describeSend) {
@@ -44,6 +44,7 @@ final class ReplyWaits {
         Queries.createReplyQuery(result.getReplyAddress(), exchange.getWaitMillis(PARAMETER));
     exchange.setCancellation(
         runs.query(
+            exchange,
             query,
             exchange.guard(
                 answer -> {

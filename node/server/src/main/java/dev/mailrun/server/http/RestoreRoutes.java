@@ -22,9 +22,9 @@ import java.util.function.Consumer;
 final class RestoreRoutes {
   private static final String PATH = "/v1/restores/{backupId}";
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  RestoreRoutes(RunService runs) {
+  RestoreRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -51,6 +51,7 @@ final class RestoreRoutes {
       step.setSourceBuilds(parseBuilds(exchange.getBody()));
     }
     runs.submit(
+        exchange,
         Command.newBuilder().setRunId(Slots.findRunId((int) slot)).setRestore(step).build(),
         ResultCallbacks.onCommandSuccess(
             exchange,
@@ -78,6 +79,7 @@ final class RestoreRoutes {
             });
     for (RunRow row : rows) {
       runs.submit(
+          exchange,
           Command.newBuilder().setRunId(row.getRunId()).setRestore(step.setRow(row)).build(),
           callback);
     }

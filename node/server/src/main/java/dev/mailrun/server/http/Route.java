@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments the path pattern, in which a segment in braces matches any text
  * @param permission the permission that the caller's token must have, or null for a public route
+ * @param supportsPrefix whether a token with a prefix may call it, which requires that the handler
+ *     uses only {@link RunAccess}
  * @param admission throws a {@link Problem} to refuse an exchange before its body is read
  * @param handler answers the exchange now or later, or throws a {@link Problem}
  */
@@ -21,6 +23,7 @@ public record Route(
     HttpMethod method,
     List<String> segments,
     @Nullable Permission permission,
+    boolean supportsPrefix,
     int maxBodyBytes,
     List<String> queryParameters,
     Consumer<Exchange> admission,
@@ -34,20 +37,42 @@ public record Route(
       Consumer<Exchange> handler) {
     List<String> segments = List.of(pattern.substring(1).split("/", -1));
     return new Route(
-        method, segments, permission, DEFAULT_MAX_BODY_BYTES, List.of(), _ -> {}, handler);
+        method, segments, permission, false, DEFAULT_MAX_BODY_BYTES, List.of(), _ -> {}, handler);
   }
 
   public Route withMaxBodyBytes(int byteCount) {
-    return new Route(method, segments, permission, byteCount, queryParameters, admission, handler);
+    return new Route(
+        method,
+        segments,
+        permission,
+        supportsPrefix,
+        byteCount,
+        queryParameters,
+        admission,
+        handler);
   }
 
   public Route withQueryParameters(String... names) {
     List<String> allNames = Stream.concat(queryParameters.stream(), Stream.of(names)).toList();
-    return new Route(method, segments, permission, maxBodyBytes, allNames, admission, handler);
+    return new Route(
+        method, segments, permission, supportsPrefix, maxBodyBytes, allNames, admission, handler);
+  }
+
+  Route withPrefixSupport() {
+    return new Route(
+        method, segments, permission, true, maxBodyBytes, queryParameters, admission, handler);
   }
 
   Route withAdmission(Consumer<Exchange> check) {
-    return new Route(method, segments, permission, maxBodyBytes, queryParameters, check, handler);
+    return new Route(
+        method,
+        segments,
+        permission,
+        supportsPrefix,
+        maxBodyBytes,
+        queryParameters,
+        check,
+        handler);
   }
 
   /** Returns this route for {@code connectionLoop}, with its handler on {@code handlerLoop}. */
@@ -56,6 +81,7 @@ public record Route(
         method,
         segments,
         permission,
+        supportsPrefix,
         maxBodyBytes,
         queryParameters,
         admission,

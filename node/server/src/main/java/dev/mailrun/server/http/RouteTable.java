@@ -20,22 +20,23 @@ final class RouteTable {
    * Returns the routes of one loop that need only a client of the cluster, and {@code otherRoutes}.
    */
   static List<Route> createGatewayRoutes(
-      RunService runs, Map<String, Webhook> webhooks, List<Route> otherRoutes) {
+      RunService service, Supplier<Map<String, Webhook>> webhooks, List<Route> otherRoutes) {
+    var runs = new RunAccess(service);
     var sendRoutes = new SendRoutes(runs);
-    return Stream.of(
-            sendRoutes.getRoutes(),
-            new BatchRoutes(runs).getRoutes(),
-            new WebhookRoutes(webhooks, sendRoutes).getRoutes(),
-            new RunCommandRoutes(runs).getRoutes(),
-            new RunActionRoutes(runs).getRoutes(),
-            new RunQueryRoutes(runs).getRoutes(),
-            new KeyQueryRoutes(runs).getRoutes(),
-            new RunListRoutes(runs).getRoutes(),
-            new DeadLetterRoutes(runs).getRoutes(),
-            new ChangeRoutes(runs).getRoutes(),
-            otherRoutes)
-        .flatMap(List::stream)
-        .toList();
+    Stream<Route> runRoutes =
+        Stream.of(
+                sendRoutes.getRoutes(),
+                new BatchRoutes(runs).getRoutes(),
+                new WebhookRoutes(webhooks, sendRoutes).getRoutes(),
+                new RunCommandRoutes(runs).getRoutes(),
+                new RunActionRoutes(runs).getRoutes(),
+                new RunQueryRoutes(runs).getRoutes(),
+                new KeyQueryRoutes(runs).getRoutes(),
+                new RunListRoutes(runs).getRoutes(),
+                new DeadLetterRoutes(runs).getRoutes(),
+                new ChangeRoutes(runs).getRoutes())
+            .flatMap(List::stream);
+    return Stream.concat(runRoutes.map(Route::withPrefixSupport), otherRoutes.stream()).toList();
   }
 
   /** Returns the routes that exist once in a node, and whose handlers run on the node loop. */
@@ -56,10 +57,10 @@ final class RouteTable {
 
   /** Returns all routes of one loop of a node. */
   static List<Route> createRoutes(
-      RunService runs, Map<String, Webhook> webhooks, List<Route> nodeRoutes) {
+      RunService runs, Supplier<Map<String, Webhook>> webhooks, List<Route> nodeRoutes) {
     return Stream.of(
             createGatewayRoutes(runs, webhooks, nodeRoutes),
-            new RestoreRoutes(runs).getRoutes(),
+            new RestoreRoutes(new RunAccess(runs)).getRoutes(),
             new ConsoleRoutes().getRoutes(),
             List.of(
                 StaticResources.createRoute("/openapi.yaml", "openapi.yaml", "application/yaml")))

@@ -1,5 +1,6 @@
 package dev.mailrun.server.http;
 
+import dev.mailrun.server.environment.Authorizer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -28,6 +29,10 @@ final class Router {
     route.checkQueryParameters(target.parameters().keySet());
     route.admission().accept(exchange);
     return exchange;
+  }
+
+  Authorizer getAuthorizer() {
+    return accessControl.getAuthorizer();
   }
 
   private Route findRoute(HttpMethod requestMethod, List<String> path) {

@@ -22,9 +22,9 @@ final class RunActionRoutes {
   /** The memory for the command and the result of one run. */
   private static final int RUN_OVERHEAD_BYTES = 512;
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  RunActionRoutes(RunService runs) {
+  RunActionRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -35,13 +35,13 @@ final class RunActionRoutes {
           Route.of(
               HttpMethod.POST,
               "/v1/runs/{runId}/" + action.path(),
-              Permission.ADMIN,
+              Permission.OPERATE,
               exchange -> applyToRun(action, exchange)));
       routes.add(
           Route.of(
                   HttpMethod.POST,
                   "/v1/run-batches/" + action.path(),
-                  Permission.ADMIN,
+                  Permission.OPERATE,
                   exchange -> applyToBatch(action, exchange))
               .withMaxBodyBytes(Limits.MAX_BATCH_BYTES));
     }
@@ -55,6 +55,7 @@ final class RunActionRoutes {
             : exchange.parseJsonBody(action.fields().toArray(String[]::new));
     Command command = action.createCommand(exchange.getPathParameter("{runId}"), body);
     runs.submit(
+        exchange,
         addTokenName(command, exchange),
         ResultCallbacks.onCommandSuccess(
             exchange,
@@ -85,6 +86,7 @@ final class RunActionRoutes {
     for (int index = 0; index < commands.size(); index++) {
       int commandIndex = index;
       runs.submit(
+          exchange,
           addTokenName(commands.get(index), exchange),
           exchange.guard(
               result -> {

@@ -21,9 +21,9 @@ final class RunCommandRoutes {
   /** Room for the workflow name, the labels and the field names, also with escapes. */
   private static final int START_ENVELOPE_BYTES = 128 << 10;
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  RunCommandRoutes(RunService runs) {
+  RunCommandRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -46,6 +46,7 @@ final class RunCommandRoutes {
     }
     Map<String, String> headers = EventHeaders.checkHeaders(body.getStringMap("headers"));
     runs.submit(
+        exchange,
         HeaderMaps.addToCommand(
             createCommand(exchange).setStart(start).build(),
             EventHeaders.addTraceContext(headers, exchange)),

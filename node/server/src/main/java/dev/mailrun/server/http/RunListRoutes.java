@@ -27,9 +27,9 @@ final class RunListRoutes {
 
   private static final Pattern SHARD = Pattern.compile("([0-9]{1,4})/([0-9]{1,4})");
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  RunListRoutes(RunService runs) {
+  RunListRoutes(RunAccess runs) {
     this.runs = runs;
   }
 

@@ -23,9 +23,9 @@ import java.util.List;
 /** The routes that read one run: its status, mailbox, payloads and history. */
 final class RunQueryRoutes {
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  RunQueryRoutes(RunService runs) {
+  RunQueryRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -117,6 +117,7 @@ final class RunQueryRoutes {
 
   private void readPayload(Exchange exchange) {
     runs.query(
+        exchange,
         createEventQuery(exchange),
         ResultCallbacks.onQuerySuccess(
             exchange,
@@ -152,6 +153,7 @@ final class RunQueryRoutes {
       Exchange exchange, Query.Builder query, Json.ElementWriter<QueryResult> writer) {
     Runnable cancellation =
         runs.query(
+            exchange,
             query.build(),
             ResultCallbacks.onQuerySuccess(
                 exchange,

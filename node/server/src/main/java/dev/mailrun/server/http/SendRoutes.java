@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class SendRoutes {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
 
-  private final RunService runs;
+  private final RunAccess runs;
 
-  SendRoutes(RunService runs) {
+  SendRoutes(RunAccess runs) {
     this.runs = runs;
   }
 
@@ -117,6 +117,7 @@ final class SendRoutes {
             .setPayload(Payloads.readPayload(exchange))
             .setAwaitsReply(ReplyWaits.isRequested(exchange));
     runs.submit(
+        exchange,
         HeaderMaps.addToCommand(address.apply(send), EventHeaders.readFromQuery(exchange)),
         exchange.guard(
             result -> answerSend(exchange, new SendAnswer(result, referenceId, generated))));

@@ -1,19 +1,23 @@
 package dev.mailrun.server.http;
 
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.server.environment.Grant;
 import dev.mailrun.server.security.Webhook;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** The route for senders that authenticate with a signature of the body instead of a token. */
 final class WebhookRoutes {
-  private final Map<String, Webhook> webhooks;
+  private final Supplier<Map<String, Webhook>> webhooks;
   private final SendRoutes sendRoutes;
 
-  WebhookRoutes(Map<String, Webhook> webhooks, SendRoutes sendRoutes) {
+  WebhookRoutes(Supplier<Map<String, Webhook>> webhooks, SendRoutes sendRoutes) {
     this.webhooks = webhooks;
     this.sendRoutes = sendRoutes;
   }
@@ -25,7 +29,7 @@ final class WebhookRoutes {
   }
 
   private void receiveWebhook(Exchange exchange) {
-    Webhook webhook = webhooks.get(exchange.getPathParameter("{webhook}"));
+    Webhook webhook = webhooks.get().get(exchange.getPathParameter("{webhook}"));
     if (webhook == null) {
       throw new Problem(
           HttpResponseStatus.NOT_FOUND, "webhook_not_found", "No webhook has this name");
@@ -38,6 +42,7 @@ final class WebhookRoutes {
           "invalid_signature",
           "The header " + webhook.signatureHeader() + " has no valid signature of the body");
     }
+    exchange.setCaller("", new Grant("", Set.of(Permission.SEND), webhook.prefix()));
     String document = Payloads.readDocument(exchange);
     String eventName = webhook.findEventName(readValue(exchange, document, webhook.eventType()));
     if (eventName == null) {

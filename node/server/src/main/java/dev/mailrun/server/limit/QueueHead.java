@@ -54,6 +54,12 @@ public final class QueueHead {
     }
   }
 
+  /** Yields every entry of the queue again. */
+  public void rescanIndex() {
+    buffer.clear();
+    end = QueuedRun.FIRST;
+  }
+
   /** Returns the known entries from the oldest. Removing one from the result yields it. */
   public NavigableSet<QueuedRun> getOldest() {
     return scanStart == null ? buffer : buffer.headSet(scanStart, false);

@@ -52,6 +52,7 @@ public final class ClientService {
   private ExpiryClock expiryClock = new ExpiryClock(() -> 0, 0);
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private long checkedMapVersion;
+  private long checkedGrantVersion;
   private final ArrayDeque<ClientSession> sessionsWithOutput = new ArrayDeque<>();
 
   public ClientService(
@@ -152,6 +153,7 @@ public final class ClientService {
                 closeSilentSessions();
               }
               closeDivergedSessions();
+              closeRevokedSessions();
               scheduleSweep();
             });
   }
@@ -174,6 +176,14 @@ public final class ClientService {
           .filter(session -> session.hasDivergedFrom(map))
           .toList()
           .forEach(ClientSession::close);
+    }
+  }
+
+  private void closeRevokedSessions() {
+    long version = authorizer.getVersion();
+    if (version != checkedGrantVersion) {
+      checkedGrantVersion = version;
+      List.copyOf(sessions).forEach(ClientSession::closeIfGrantChanged);
     }
   }
 

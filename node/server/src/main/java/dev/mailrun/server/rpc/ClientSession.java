@@ -23,8 +23,10 @@ import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.access.Confinement;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
+import dev.mailrun.server.environment.Grant;
 import dev.mailrun.server.partition.QueryCaller;
 import dev.mailrun.server.partition.QueryExecution;
 import dev.mailrun.transport.Connection;
@@ -57,8 +59,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   private @Nullable RequestRelay relay;
   private final DiskMarkExchange.@Nullable Subscriber diskMarks;
   private ClientHello clientHello = ClientHello.getDefaultInstance();
-  private Set<Permission> permissions = Set.of();
-  private String tokenName = "";
+  private Grant grant = Grant.NONE;
   private @Nullable FrameOutput output;
   private long lastFrameNanos;
 
@@ -98,12 +99,27 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     return admissionAccount;
   }
 
-  String getTokenName() {
-    return tokenName;
+  Grant getGrant() {
+    return grant;
   }
 
   Set<Permission> getPermissions() {
-    return permissions;
+    return grant.permissions();
+  }
+
+  @Override
+  public String getPrefix() {
+    return grant.prefix();
+  }
+
+  /**
+   * Closes the session if its token is revoked or has another grant. The client then reconnects.
+   */
+  void closeIfGrantChanged() {
+    if (!getPermissions().isEmpty()
+        && !service.getAuthorizer().getGrant(clientHello.getAccessToken()).equals(grant)) {
+      onClose(Objects.requireNonNull(connection), null);
+    }
   }
 
   /** Returns whether the client, which may be an SDK or a gateway, is of release 0.3.0. */
@@ -169,7 +185,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   public void onFrame(Connection connection, byte[] bytes) throws InvalidProtocolBufferException {
     recordArrival();
     endHandshake();
-    if (!closed && permissions.isEmpty()) {
+    if (!closed && getPermissions().isEmpty()) {
       clientHello = ClientFrames.parseHello(bytes);
       authenticate(clientHello);
     }
@@ -221,7 +237,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   public void onPartialFrame(Connection connection) {
     long nowNanos = service.getNanoTime();
-    if (!permissions.isEmpty()
+    if (!getPermissions().isEmpty()
         && dialBack == null
         && nowNanos - lastProgressNanos >= PROGRESS_REPORT_NANOS) {
       lastProgressNanos = nowNanos;
@@ -251,7 +267,16 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost as much as validating.
   public @Nullable CommandResult validateCommand(Command command) {
-    return command == validCommand ? null : CommandHandlers.validateCommand(command);
+    CommandResult refusal =
+        command == validCommand ? null : CommandHandlers.validateCommand(command);
+    return refusal == null ? Confinement.checkCommand(getPrefix(command), command) : refusal;
+  }
+
+  /**
+   * Returns the prefix of the token, or that of the caller for which a node sends {@code command}.
+   */
+  String getPrefix(Command command) {
+    return grant.prefix().isEmpty() ? command.getCallerPrefix() : grant.prefix();
   }
 
   private void handleFrame(ClientFrame frame, BitSet validIndexes) {
@@ -301,10 +326,9 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   private void authenticate(ClientHello hello) throws InvalidProtocolBufferException {
-    permissions = service.getAuthorizer().getPermissions(hello.getAccessToken());
-    tokenName = service.getAuthorizer().getTokenName(hello.getAccessToken());
+    grant = service.getAuthorizer().getGrant(hello.getAccessToken());
     ClusterMap map = service.getMap();
-    if (permissions.isEmpty()) {
+    if (getPermissions().isEmpty()) {
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAUTHENTICATED, "The access token is missing or unknown"));
@@ -317,7 +341,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(
           Results.create(
               ResultCode.RESULT_CODE_UNAVAILABLE, "The node belongs to another cluster"));
-    } else if (!hello.getNodeHello().isEmpty() && !permissions.contains(Permission.NODE)) {
+    } else if (!hello.getNodeHello().isEmpty() && !grant.hasPermission(Permission.NODE)) {
       reject(RequestHandler.createDenial(Permission.NODE));
     } else if (!hello.getNodeHello().isEmpty()) {
       dialBack =
@@ -339,8 +363,12 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   private void attachWorker(WorkerHello hello) {
-    if (!permissions.contains(Permission.WORKER)) {
+    if (!grant.hasPermission(Permission.WORKER)) {
       reject(RequestHandler.createDenial(Permission.WORKER));
+      return;
+    }
+    if (!hello.getWorkflowsList().stream().allMatch(name -> name.startsWith(grant.prefix()))) {
+      reject(Confinement.createDenial(grant.prefix()));
       return;
     }
     if (isWithinNameLimit(hello.getWorkerIdBytes())
@@ -469,7 +497,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   }
 
   void sendProbe(NodeProbe probe) {
-    if (!permissions.isEmpty() && dialBack == null && isWritable()) {
+    if (!getPermissions().isEmpty() && dialBack == null && isWritable()) {
       getOutput().header.addProbes(probe);
     }
   }

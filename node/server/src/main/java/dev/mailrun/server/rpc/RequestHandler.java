@@ -19,6 +19,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.feed.FeedPositions;
+import dev.mailrun.server.access.Confinement;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
 import dev.mailrun.server.partition.Leadership;
@@ -175,7 +176,15 @@ public final class RequestHandler {
 
     Command marked = session.hasEarlierCodec() ? CodecMarks.markCommand(command) : command;
     marked = setDoubt(setTokenName(session, marked), session.getDoubtMillis(request));
-    return submitToLeader(session, leadership, marked, request.hasDoubtMs(), callback);
+    String prefix = session.getPrefix(command);
+    return prefix.isEmpty()
+        ? submitToLeader(session, leadership, marked, request.hasDoubtMs(), callback)
+        : submitToLeader(
+            session,
+            leadership,
+            marked.toBuilder().clearCallerPrefix().build(),
+            request.hasDoubtMs(),
+            result -> callback.accept(Confinement.restrictResult(prefix, result)));
   }
 
   private Command setDoubt(Command command, long doubtMillis) {
@@ -197,7 +206,7 @@ public final class RequestHandler {
       name =
           session.getPermissions().contains(Permission.NODE)
               ? command.getTokenName()
-              : session.getTokenName();
+              : session.getGrant().name();
     }
     return name.equals(command.getTokenName())
         ? command
@@ -279,7 +288,8 @@ public final class RequestHandler {
     if (worker == null || !request.hasReclaimTask()) {
       return MALFORMED;
     }
-    if (request.getReclaimTask().getRunIdBytes().size() > Limits.MAX_NAME_BYTES) {
+    if (request.getReclaimTask().getRunIdBytes().size() > Limits.MAX_NAME_BYTES
+        || !request.getReclaimTask().getRunId().startsWith(session.getPrefix())) {
       return NodeResults.TASK_LOST;
     }
     dispatcher.reclaim(
@@ -297,7 +307,9 @@ public final class RequestHandler {
 
   private static @Nullable CommandResult checkQuery(ClientSession session, Query query) {
     Permission missing = QueryHandlers.findMissingPermission(query, session.getPermissions());
-    return missing == null ? QueryHandlers.validateQuery(query) : createDenial(missing);
+    CommandResult refusal =
+        missing == null ? QueryHandlers.validateQuery(query) : createDenial(missing);
+    return refusal == null ? Confinement.checkQuery(session.getPrefix(), query) : refusal;
   }
 
   private @Nullable CommandResult handleQuery(ClientSession session, Request request) {
@@ -338,15 +350,18 @@ public final class RequestHandler {
           } else if (result.hasReceiver() && partitions.getDeliveryGate().isBlocked()) {
             responder.accept(NodeResults.DELIVERIES_BLOCKED);
           } else {
+            QueryResult visible = Confinement.restrictResult(session.getPrefix(), result);
             QueryResult marked =
                 UnhostedWorkflows.markResult(
-                    dispatcher.addLimitStatuses(leadership, result), dispatcher::hasNoWorker);
+                    dispatcher.addLimitStatuses(leadership, visible), dispatcher::hasNoWorker);
             QueryResult answer =
                 session.hasEarlierCodec() ? EarlierClients.checkResult(marked) : marked;
             session.respond(Response.newBuilder().setId(requestId).setQueryResult(answer).build());
           }
         };
-    Query admitted = isWaitRefused ? Queries.withWaitMillis(query, 0) : query;
+    Query admitted =
+        Confinement.restrictQuery(
+            session.getPrefix(), isWaitRefused ? Queries.withWaitMillis(query, 0) : query);
     session.startQuery(requestId, new QueryExecution(leadership, admitted, session, onResult));
     return null;
   }

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's directory with all credentials of one cluster. Its subdirectory {@code node} is
@@ -56,9 +57,7 @@ public final class CredentialsDirectory {
     return root.resolve("tokens").resolve(name + ".token");
   }
 
-  /**
-   * Generates a CA, the node certificate and one token for each permission in an empty directory.
-   */
+  /** Generates a CA, the node certificate and the initial tokens in an empty directory. */
   public void generate(List<String> hosts, Duration validity)
       throws IOException, GeneralSecurityException {
     checkEmpty();
@@ -71,7 +70,7 @@ public final class CredentialsDirectory {
     writeFile(getNodeDirectory().resolve(NODE_TOKEN), TokenTable.generateToken() + "\n");
     writeFile(getTokenTable(), "# NAME = sha256:HASH RIGHTS. Delete a line to revoke its token.\n");
     for (String name : INITIAL_TOKENS) {
-      addToken(name, TokenTable.parsePermissions(name));
+      addToken(name, TokenTable.parsePermissions(name), null);
     }
   }
 
@@ -83,7 +82,9 @@ public final class CredentialsDirectory {
   }
 
   /** Generates a token, and writes it to {@link #getTokenFile} and its hash to the token table. */
-  public void addToken(String name, Set<Permission> permissions) throws IOException {
+  public void addToken(String name, Set<Permission> permissions, @Nullable String prefix)
+      throws IOException {
+    TokenTable.checkPrefix(prefix, permissions);
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")) {
       throw new IllegalArgumentException(
           "The token name '" + name + "' must have 1 to 64 letters, digits, '_', '.' or '-'");
@@ -94,7 +95,7 @@ public final class CredentialsDirectory {
     String token = TokenTable.generateToken();
     writeFile(getTokenFile(name), token + "\n");
     String table = Files.readString(getTokenTable()).stripTrailing() + "\n";
-    writeFile(getTokenTable(), table + TokenTable.formatLine(name, token, permissions));
+    writeFile(getTokenTable(), table + TokenTable.formatLine(name, token, permissions, prefix));
   }
 
   private Path getTokenTable() {

@@ -1,32 +1,19 @@
 package dev.mailrun.server.security;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.mailrun.protocol.TextFiles;
 import dev.mailrun.server.environment.Authorizer;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
-import java.security.Signature;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateExpiredException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.CertificateNotYetValidException;
-import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
-import java.util.Base64;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param outboundTls for connections to other nodes
  * @param nodeToken the token with which this node forwards requests to other nodes
  * @param webhooks the signed webhooks by name
+ * @param sources what {@link #startReloading} keeps current
  */
 public record NodeSecurity(
     @Nullable SslContext serverTls,
@@ -45,110 +33,71 @@ public record NodeSecurity(
     @Nullable SslContext outboundTls,
     Authorizer authorizer,
     String nodeToken,
-    Map<String, Webhook> webhooks,
-    @Nullable Instant certificateExpiry) {
-  private static final String[] TLS_VERSIONS = {"TLSv1.3", "TLSv1.2"};
+    Supplier<Map<String, Webhook>> webhooks,
+    @Nullable Supplier<Instant> certificateExpiry,
+    List<Reloadable<?>> sources) {
+  private static final long POLL_PERIOD_SECONDS = 1;
 
   /** Plain connections on which everyone has every right. */
   public static final NodeSecurity NONE =
-      new NodeSecurity(null, null, null, Authorizer.OPEN, "", Map.of(), null);
+      new NodeSecurity(null, null, null, Authorizer.OPEN, "", Map::of, null, List.of());
 
   /** Reads the node directory that {@link CredentialsDirectory} created. */
-  @SuppressWarnings("JavaUtilDate") // X509Certificate returns no other type.
   public static NodeSecurity load(Path directory) throws IOException {
-    File authority = requireFile(directory, CredentialsDirectory.CA_CERTIFICATE).toFile();
-    X509Certificate[] chain =
-        readCertificateChain(requireFile(directory, CredentialsDirectory.NODE_CERTIFICATE));
-    PrivateKey key = readKey(requireFile(directory, CredentialsDirectory.NODE_KEY), chain[0]);
+    Path authority = requireFile(directory, CredentialsDirectory.CA_CERTIFICATE);
+    Path certificate = requireFile(directory, CredentialsDirectory.NODE_CERTIFICATE);
+    Path key = requireFile(directory, CredentialsDirectory.NODE_KEY);
+    var tls =
+        new Reloadable<>(
+            "certificates",
+            List.of(authority, certificate, key),
+            () -> TlsContexts.load(authority, certificate, key));
     String nodeToken =
         TextFiles.readText(requireFile(directory, CredentialsDirectory.NODE_TOKEN)).strip();
+    var tokens =
+        new TokenTable(requireFile(directory, CredentialsDirectory.TOKEN_TABLE), nodeToken);
     return new NodeSecurity(
-        SslContextBuilder.forServer(key, chain)
-            .protocols(TLS_VERSIONS)
-            // The default engines have finalizers, which lengthen the collections of short
-            // connections.
-            .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : null)
-            .build(),
-        SslContextBuilder.forServer(key, chain)
-            .protocols(TLS_VERSIONS)
-            .trustManager(authority)
-            .clientAuth(ClientAuth.REQUIRE)
-            .build(),
-        SslContextBuilder.forClient()
-            .protocols(TLS_VERSIONS)
-            .keyManager(key, chain)
-            .trustManager(authority)
-            .endpointIdentificationAlgorithm("HTTPS")
-            .build(),
-        TokenTable.load(requireFile(directory, CredentialsDirectory.TOKEN_TABLE), nodeToken),
+        new CurrentSslContext(() -> tls.get().server()),
+        new CurrentSslContext(() -> tls.get().peerServer()),
+        new CurrentSslContext(() -> tls.get().outbound()),
+        tokens,
         nodeToken,
-        Map.of(),
-        Stream.of(chain)
-            .map(X509Certificate::getNotAfter)
-            .min(Comparator.naturalOrder())
-            .orElseThrow()
-            .toInstant());
+        Map::of,
+        () -> tls.get().expiry(),
+        List.of(tokens.getSource(), tls));
   }
 
-  public NodeSecurity withWebhooks(Map<String, Webhook> newWebhooks) {
+  public NodeSecurity withWebhooks(Path file) throws IOException {
+    var source = new Reloadable<>("webhooks", List.of(file), () -> Webhook.loadAll(file));
     return new NodeSecurity(
         serverTls,
         peerServerTls,
         outboundTls,
         authorizer,
         nodeToken,
-        newWebhooks,
-        certificateExpiry);
+        source,
+        certificateExpiry,
+        Stream.concat(sources.stream(), Stream.of(source)).toList());
+  }
+
+  /** Polls the files until the process ends. An invalid source does not delay the others. */
+  public void startReloading() {
+    if (!sources.isEmpty()) {
+      var _ =
+          Executors.newSingleThreadScheduledExecutor(
+                  Thread.ofPlatform().name("mailrun-reload").daemon().factory())
+              .scheduleWithFixedDelay(
+                  () -> sources.forEach(Reloadable::pollFiles),
+                  POLL_PERIOD_SECONDS,
+                  POLL_PERIOD_SECONDS,
+                  SECONDS);
+    }
   }
 
   /** Omits the token. */
   @Override
   public String toString() {
     return serverTls == null ? "NodeSecurity[plain]" : "NodeSecurity[TLS]";
-  }
-
-  /** Netty's reader would load and verify Bouncy Castle, which costs a second of start-up. */
-  private static PrivateKey readKey(Path file, X509Certificate certificate) throws IOException {
-    String base64 =
-        TextFiles.readText(file).replaceAll("-----(BEGIN|END) PRIVATE KEY-----|\\s", "");
-    try {
-      PrivateKey key =
-          KeyFactory.getInstance("EC")
-              .generatePrivate(new PKCS8EncodedKeySpec(Base64.getDecoder().decode(base64)));
-      if (!isKeyOf(key, certificate)) {
-        throw new IOException(file + " is not the key of " + CredentialsDirectory.NODE_CERTIFICATE);
-      }
-      return key;
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new IOException(file + " is not an EC key in PKCS #8 PEM form", e);
-    }
-  }
-
-  private static boolean isKeyOf(PrivateKey key, X509Certificate certificate)
-      throws GeneralSecurityException {
-    Signature signature = Signature.getInstance("SHA256withECDSA");
-    signature.initSign(key);
-    byte[] signed = signature.sign();
-    signature.initVerify(certificate.getPublicKey());
-    return signature.verify(signed);
-  }
-
-  private static X509Certificate[] readCertificateChain(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      X509Certificate[] chain =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(input)
-              .toArray(X509Certificate[]::new);
-      if (chain.length == 0) {
-        throw new IOException(file + " has no certificate");
-      }
-      chain[0].checkValidity();
-      return chain;
-    } catch (CertificateExpiredException | CertificateNotYetValidException e) {
-      throw new IOException(file + " has expired or is not yet valid (" + e.getMessage() + ")", e);
-    } catch (CertificateException e) {
-      throw new IOException(file + " is not a PEM certificate", e);
-    }
   }
 
   private static Path requireFile(Path directory, String name) throws IOException {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param receiver the run ID, or with {@code key} the end of the key
  * @param eventNamesByType the types to accept; if empty, every type is accepted as its own name
  * @param startWorkflow the workflow to start if the run does not exist, or null
+ * @param prefix confines the webhook like the prefix of a token, or is empty
  */
 public record Webhook(
     String signatureHeader,
@@ -26,7 +27,8 @@ public record Webhook(
     Source eventType,
     Map<String, String> eventNamesByType,
     Source referenceId,
-    @Nullable String startWorkflow) {
+    @Nullable String startWorkflow,
+    String prefix) {
   private static final String ALL_TYPES = "*";
 
   /** The quotes, brackets, separators and arrows of other list syntaxes. */
@@ -48,7 +50,8 @@ public record Webhook(
           "event-types",
           "reference-header",
           "reference-pointer",
-          "start-workflow");
+          "start-workflow",
+          "prefix");
 
   /** How a webhook sends to keys. {@code prefix} keeps the keys of two senders apart. */
   public record KeyOptions(String prefix, boolean buffer) {}
@@ -118,7 +121,27 @@ public record Webhook(
           hasFirstOf("reference-header", "reference-pointer")
               ? new Header(require("reference-header").value())
               : parsePointer("reference-pointer"),
-          startWorkflow == null ? null : startWorkflow.value());
+          startWorkflow == null ? null : startWorkflow.value(),
+          parsePrefix());
+    }
+
+    /** Refuses the settings with which the prefix would deny every request. */
+    private String parsePrefix() {
+      SettingsFile.Entry entry = entries.get("prefix");
+      if (entry == null) {
+        return "";
+      }
+      SettingsFile.Entry workflow = entries.get("start-workflow");
+      if (workflow != null && !workflow.value().startsWith(entry.value())) {
+        throw workflow.createError("the workflow must start with the webhook's prefix");
+      }
+      SettingsFile.Entry key = entries.get("key-prefix");
+      if (key != null
+          && !key.value().startsWith(entry.value())
+          && !entry.value().startsWith(key.value())) {
+        throw key.createError("the keys must start with the webhook's prefix");
+      }
+      return entry.value();
     }
 
     private KeyOptions parseKeyOptions() {

@@ -452,7 +452,7 @@ paths:
     post:
       operationId: cancelRun
       summary: Close a run's mailbox and let its handler compensate
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
       requestBody:
@@ -472,7 +472,7 @@ paths:
     post:
       operationId: terminateRun
       summary: Close a run without running its handler
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
       requestBody:
@@ -492,7 +492,7 @@ paths:
     post:
       operationId: holdRunTimeouts
       summary: Keep a run's waits for events and children open after their deadlines
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
       responses:
@@ -509,7 +509,7 @@ paths:
     post:
       operationId: releaseRunTimeouts
       summary: End the hold of a run
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
       responses:
@@ -526,7 +526,7 @@ paths:
     post:
       operationId: resumeRun
       summary: Retry a parked run, or a step that is in its backoff
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
       responses:
@@ -542,7 +542,7 @@ paths:
     post:
       operationId: resetRun
       summary: Reopen a failed run at an earlier position of its history
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
       requestBody:
@@ -562,7 +562,7 @@ paths:
     post:
       operationId: resetRuns
       summary: Reset up to 1,000 runs
-      x-right: admin
+      x-right: operate
       requestBody: {$ref: "#/components/requestBodies/RunBatch"}
       responses:
         "200": {$ref: "#/components/responses/RunBatchResults"}
@@ -571,7 +571,7 @@ paths:
     post:
       operationId: cancelRuns
       summary: Cancel up to 1,000 runs
-      x-right: admin
+      x-right: operate
       requestBody: {$ref: "#/components/requestBodies/RunBatch"}
       responses:
         "200": {$ref: "#/components/responses/RunBatchResults"}
@@ -580,7 +580,7 @@ paths:
     post:
       operationId: terminateRuns
       summary: Terminate up to 1,000 runs
-      x-right: admin
+      x-right: operate
       requestBody: {$ref: "#/components/requestBodies/RunBatch"}
       responses:
         "200": {$ref: "#/components/responses/RunBatchResults"}
@@ -589,7 +589,7 @@ paths:
     post:
       operationId: resumeRuns
       summary: Resume up to 1,000 runs
-      x-right: admin
+      x-right: operate
       requestBody: {$ref: "#/components/requestBodies/RunBatch"}
       responses:
         "200": {$ref: "#/components/responses/RunBatchResults"}
@@ -598,7 +598,7 @@ paths:
     post:
       operationId: holdTimeoutsOfRuns
       summary: Hold the timeouts of up to 1,000 runs
-      x-right: admin
+      x-right: operate
       requestBody: {$ref: "#/components/requestBodies/RunBatch"}
       responses:
         "200": {$ref: "#/components/responses/RunBatchResults"}
@@ -607,7 +607,7 @@ paths:
     post:
       operationId: releaseTimeoutsOfRuns
       summary: Release the holds of up to 1,000 runs
-      x-right: admin
+      x-right: operate
       requestBody: {$ref: "#/components/requestBodies/RunBatch"}
       responses:
         "200": {$ref: "#/components/responses/RunBatchResults"}
@@ -631,7 +631,7 @@ paths:
     post:
       operationId: acknowledgeDeadLetter
       summary: Acknowledge a dead letter
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
         - $ref: "#/components/parameters/sequence"
@@ -647,7 +647,7 @@ paths:
     post:
       operationId: resendDeadLetter
       summary: Move a dead letter to a run
-      x-right: admin
+      x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
         - $ref: "#/components/parameters/sequence"
@@ -1123,7 +1123,7 @@ paths:
     get:
       operationId: readMetrics
       summary: Read this node's Prometheus metrics
-      x-right: read
+      x-right: metrics
       responses:
         "200":
           description: The text exposition format.

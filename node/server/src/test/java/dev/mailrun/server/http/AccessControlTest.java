@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.mailrun.engine.command.Permission;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.server.environment.Grant;
 import dev.mailrun.server.security.NodeSecurity;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,19 +25,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AccessControlTest {
   private static final String SEND = "POST /v1/runs/r/events/a";
 
-  /** Each token is a list of its permissions, as in "SEND,READ". */
+  /** Each token is a list of its permissions, as in "SEND,READ". A final "/" confines it. */
   private static final NodeSecurity WITH_TOKENS =
       new NodeSecurity(
           null,
           null,
           null,
           token ->
-              Stream.of(Permission.values())
-                  .filter(permission -> token.contains(permission.name()))
-                  .collect(toSet()),
+              new Grant(
+                  "",
+                  Stream.of(Permission.values())
+                      .filter(permission -> token.contains(permission.name()))
+                      .collect(toSet()),
+                  token.endsWith("/") ? "eu/" : ""),
           "",
-          Map.of(),
-          null);
+          Map::of,
+          null,
+          List.of());
 
   @Test
   void everyRouteNeedsExactlyThePermissionThatOpenApiDocuments() throws Exception {
@@ -57,6 +67,44 @@ class AccessControlTest {
               .isEqualTo(open || permission.name().equalsIgnoreCase(operation.getValue()));
         }
       }
+    }
+  }
+
+  @Test
+  void noRoutePassesOnANameOutsideThePrefix() throws Exception {
+    try (var harness = new HttpHarness(HttpSettings.DEFAULTS, WITH_TOKENS)) {
+      List<Query> queries = new CopyOnWriteArrayList<>();
+      harness.queryResults =
+          query -> {
+            queries.add(query);
+            return QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_UNAVAILABLE).build();
+          };
+      for (Route route :
+          harness.routes.stream().filter(route -> route.permission() != null).toList()) {
+        String pattern = route.getPattern();
+        String requestLine = route.method() + " " + pattern.replaceAll("\\{\\w+}", "1");
+        String body =
+            pattern.endsWith("/resend")
+                ? "{\"runId\": \"eu/1\"}"
+                : requestLine.equals("PUT /v1/runs/1") ? "{\"workflow\": \"eu/a\"}" : "";
+
+        int status =
+            harness
+                .request(requestLine, body, "Authorization: Bearer " + route.permission() + "/")
+                .status();
+
+        if (!route.supportsPrefix() || pattern.contains("{")) {
+          assertThat(status).as(requestLine).isEqualTo(403);
+        }
+      }
+      assertThat(harness.commands).isEmpty();
+      assertThat(queries)
+          .isNotEmpty()
+          .allMatch(
+              query ->
+                  query.getSearchRuns().getPrefix().equals("eu/")
+                      || query.getSearchDeadLetters().getPrefix().equals("eu/")
+                      || (query.hasReadChanges() && !query.getReadChanges().hasRange()));
     }
   }
 

@@ -55,7 +55,7 @@ class WebhookRoutesTest {
   /** Returns the reference IDs that the node has submitted. */
   private List<String> sendEqualBodies(String secondReferenceId) throws Exception {
     String settings = SETTINGS.replace("reference-pointer = /id", "reference-header = X-Delivery");
-    NodeSecurity security = NodeSecurity.NONE.withWebhooks(load(settings));
+    NodeSecurity security = NodeSecurity.NONE.withWebhooks(write(settings));
     try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
       harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX, "X-Delivery: 1");
       harness.request(
@@ -70,7 +70,7 @@ class WebhookRoutesTest {
   @ParameterizedTest
   @CsvSource({"hex," + HEX, "hex,sha256=" + HEX, "base64," + BASE64})
   void onlyTheSignedBodyIsStored(String format, String signature) throws Exception {
-    NodeSecurity security = NodeSecurity.NONE.withWebhooks(load(SETTINGS.replace("hex", format)));
+    NodeSecurity security = NodeSecurity.NONE.withWebhooks(write(SETTINGS.replace("hex", format)));
     try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
       String post = "POST /v1/webhooks/shop";
       String header = "X-Signature: " + signature;
@@ -104,7 +104,7 @@ class WebhookRoutesTest {
   void eventTypesAreFilteredAndMapped(String types, int expectedStatus, String expectedName)
       throws Exception {
     NodeSecurity security =
-        NodeSecurity.NONE.withWebhooks(load(SETTINGS + "shop.event-types = " + types));
+        NodeSecurity.NONE.withWebhooks(write(SETTINGS + "shop.event-types = " + types));
     try (var harness = new HttpHarness(HttpSettings.DEFAULTS, security)) {
       assertThat(harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX).status())
           .isEqualTo(expectedStatus);
@@ -122,7 +122,7 @@ class WebhookRoutesTest {
                 .replace("start-workflow = shipment", "buffer = true")
             + "shop.key-prefix = shop/";
     try (var harness =
-        new HttpHarness(HttpSettings.DEFAULTS, NodeSecurity.NONE.withWebhooks(load(settings)))) {
+        new HttpHarness(HttpSettings.DEFAULTS, NodeSecurity.NONE.withWebhooks(write(settings)))) {
       harness.request("POST /v1/webhooks/shop", BODY, "X-Signature: " + HEX);
 
       assertThat(harness.commands.getFirst().getSend().getKey())
@@ -196,6 +196,10 @@ class WebhookRoutesTest {
   }
 
   private Map<String, Webhook> load(String settings) throws IOException {
-    return Webhook.loadAll(Files.writeString(directory.resolve("webhooks.conf"), settings));
+    return Webhook.loadAll(write(settings));
+  }
+
+  private Path write(String settings) throws IOException {
+    return Files.writeString(directory.resolve("webhooks.conf"), settings);
   }
 }

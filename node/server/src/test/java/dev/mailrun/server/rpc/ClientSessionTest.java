@@ -25,6 +25,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.StubClusterClock;
+import dev.mailrun.server.environment.Grant;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
 import dev.mailrun.server.partition.TestWorker;
@@ -62,7 +63,7 @@ class ClientSessionTest {
               new AdmissionControl(harness.partitions.getContext()),
               () -> 0),
           harness.dispatcher,
-          _ -> permissions,
+          _ -> Grant.of(permissions),
           map::build,
           () -> {
             throw new AssertionError("Only a node may cause a dial back");

@@ -37,19 +37,28 @@ class CredentialsDirectoryTest {
 
   @Test
   void eachTokenHasItsOwnPermissions() throws Exception {
-    credentials.addToken("billing", Set.of(Permission.SEND, Permission.READ));
+    credentials.addToken("billing", Set.of(Permission.SEND, Permission.READ), null);
     NodeSecurity security = NodeSecurity.load(credentials.getNodeDirectory());
     Authorizer authorizer = security.authorizer();
-    assertThat(authorizer.getPermissions(readToken("send"))).containsOnly(Permission.SEND);
-    assertThat(authorizer.getPermissions(readToken("worker"))).containsOnly(Permission.WORKER);
-    assertThat(authorizer.getPermissions(readToken("read"))).containsOnly(Permission.READ);
-    assertThat(authorizer.getPermissions(readToken("billing")))
-        .containsOnly(Permission.SEND, Permission.READ);
-    assertThat(authorizer.getPermissions(readToken("admin")))
-        .containsOnly(Permission.SEND, Permission.WORKER, Permission.READ, Permission.ADMIN);
-    assertThat(authorizer.getPermissions(security.nodeToken())).containsOnly(Permission.values());
-    assertThat(authorizer.getPermissions("")).isEmpty();
-    assertThat(authorizer.getPermissions(readToken("admin") + "x")).isEmpty();
+    assertThat(authorizer.getGrant(readToken("send")).permissions()).containsOnly(Permission.SEND);
+    assertThat(authorizer.getGrant(readToken("worker")).permissions())
+        .containsOnly(Permission.WORKER);
+    assertThat(authorizer.getGrant(readToken("read")).permissions())
+        .containsOnly(Permission.READ, Permission.METRICS);
+    assertThat(authorizer.getGrant(readToken("billing")).permissions())
+        .containsOnly(Permission.SEND, Permission.READ, Permission.METRICS);
+    assertThat(authorizer.getGrant(readToken("admin")).permissions())
+        .containsOnly(
+            Permission.SEND,
+            Permission.WORKER,
+            Permission.READ,
+            Permission.OPERATE,
+            Permission.METRICS,
+            Permission.ADMIN);
+    assertThat(authorizer.getGrant(security.nodeToken()).permissions())
+        .containsOnly(Permission.values());
+    assertThat(authorizer.getGrant("").permissions()).isEmpty();
+    assertThat(authorizer.getGrant(readToken("admin") + "x").permissions()).isEmpty();
   }
 
   @Test
@@ -77,9 +86,9 @@ class CredentialsDirectoryTest {
     String token = readToken("admin");
     assertThatThrownBy(() -> credentials.generate(List.of(), CredentialsDirectory.DEFAULT_VALIDITY))
         .hasMessageContaining("not empty");
-    assertThatThrownBy(() -> credentials.addToken("admin", Set.of(Permission.READ)))
+    assertThatThrownBy(() -> credentials.addToken("admin", Set.of(Permission.READ), null))
         .hasMessageContaining("already has a token");
-    assertThatThrownBy(() -> credentials.addToken("../ca", Set.of(Permission.READ)))
+    assertThatThrownBy(() -> credentials.addToken("../ca", Set.of(Permission.READ), null))
         .hasMessageContaining("token name");
     assertThat(readToken("admin")).isEqualTo(token);
   }

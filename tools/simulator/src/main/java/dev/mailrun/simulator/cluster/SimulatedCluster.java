@@ -69,7 +69,7 @@ public final class SimulatedCluster {
       workers.add(new SimulatedWorker(addMachine("worker", i), seeds, hosted));
     }
     for (int i = 1; i <= CLIENT_COUNT; i++) {
-      clients.add(createClient(addMachine("client", i), seeds));
+      clients.add(createClient(addMachine("client", i), seeds, ""));
     }
   }
 
@@ -86,10 +86,16 @@ public final class SimulatedCluster {
   public Gateway addClient(int regionIndex) {
     Machine machine = network.addMachine("client-" + network.getMachines().size());
     machine.setRegionIndex(regionIndex);
-    return createClient(machine, NodeConfigs.listClientSeeds(shape));
+    return createClient(machine, NodeConfigs.listClientSeeds(shape), "");
   }
 
-  private static Gateway createClient(Machine machine, List<String> seeds) {
+  /** Starts an SDK client whose token is confined to {@code prefix}, which ends with "/". */
+  public Gateway addConfinedClient(String prefix) {
+    return createClient(
+        network.addMachine("client-" + prefix), NodeConfigs.listClientSeeds(shape), prefix);
+  }
+
+  private static Gateway createClient(Machine machine, List<String> seeds, String token) {
     SimulatedProcess loop =
         machine.startProcess(
             failure -> {
@@ -99,7 +105,7 @@ public final class SimulatedCluster {
         new ClusterClient(
             new NodeConnection.Context(loop, loop, FrameBatcher.createAdaptive(loop)),
             loop.createRandom(),
-            new ClusterClient.Settings(seeds, ""));
+            new ClusterClient.Settings(seeds, token));
     return task -> loop.execute(() -> task.accept(client));
   }
 
@@ -192,12 +198,21 @@ public final class SimulatedCluster {
 
   /** Starts another worker, which hosts only {@code workflows}. */
   public void addWorker(List<WorkflowDefinition<?>> workflows) {
+    addWorker(workflows, "");
+  }
+
+  /**
+   * Does the same with a token that is confined to {@code prefix}, which is empty or ends with "/".
+   */
+  public SimulatedWorker addWorker(List<WorkflowDefinition<?>> workflows, String prefix) {
     workers.add(
         new SimulatedWorker(
             network.addMachine("worker" + (workers.size() + 1)),
             NodeConfigs.listClientSeeds(shape),
             workflows));
+    workers.getLast().accessToken = prefix;
     workers.getLast().start();
+    return workers.getLast();
   }
 
   /** Starts a spare node, if one is left. It joins through the seeds. */

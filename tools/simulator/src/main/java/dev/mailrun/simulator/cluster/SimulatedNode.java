@@ -13,7 +13,7 @@ import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.server.Node;
 import dev.mailrun.server.NodeConfig;
 import dev.mailrun.server.SystemMonotonicClock;
-import dev.mailrun.server.environment.Authorizer;
+import dev.mailrun.server.environment.Grant;
 import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
@@ -36,8 +36,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -261,11 +261,12 @@ public final class SimulatedNode {
     nodeToken = token;
   }
 
-  /** Clients and workers have no token, and every permission. */
-  private Set<Permission> getPermissions(String token) {
-    return (token.isEmpty() || token.equals(nodeToken))
-        ? Authorizer.OPEN.getPermissions(token)
-        : Set.of();
+  /** Clients and workers have no token and every permission, or a token that is its own prefix. */
+  private Grant getGrant(String token) {
+    if (token.endsWith("/")) {
+      return new Grant(token, EnumSet.range(Permission.SEND, Permission.OPERATE), token);
+    }
+    return token.isEmpty() || token.equals(nodeToken) ? Grant.ALL : Grant.NONE;
   }
 
   /** Lets the node stop at an I/O error, until it is next started. */
@@ -357,8 +358,7 @@ public final class SimulatedNode {
             });
     Supplier<Network> networks =
         () -> ioLoopCount == 0 ? loop : new BridgedNetwork(loop, ioLoops, settings);
-    return new NodeEnvironment.Networks(
-        networks.get(), networks.get(), this::getPermissions, nodeToken);
+    return new NodeEnvironment.Networks(networks.get(), networks.get(), this::getGrant, nodeToken);
   }
 
   /** Replaces a corrupt store by an empty one, as a real process does. */

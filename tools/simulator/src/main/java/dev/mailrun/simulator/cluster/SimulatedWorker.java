@@ -27,6 +27,7 @@ public final class SimulatedWorker {
   private @Nullable SimulatedProcess process;
   private @Nullable BiConsumer<String, Runnable> handlerInterceptor;
   private int blockCount;
+  String accessToken = "";
 
   SimulatedWorker(Machine machine, List<String> seeds, List<WorkflowDefinition<?>> workflows) {
     this.machine = machine;
@@ -66,7 +67,7 @@ public final class SimulatedWorker {
     var settings =
         new WorkerSettings(
             seeds,
-            defaults.accessToken(),
+            accessToken,
             defaults.workerId(),
             buildId,
             maxConcurrentTasks,

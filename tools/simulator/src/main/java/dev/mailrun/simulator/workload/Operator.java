@@ -19,6 +19,7 @@ import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.SourceBuild;
+import dev.mailrun.simulator.cluster.Gateway;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.history.Violation;
@@ -47,9 +48,16 @@ public final class Operator {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
+  private final Gateway gateway;
   private int pendingCount;
 
   public Operator(Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random) {
+    this(scheduler, cluster, random, cluster.getClients().getFirst());
+  }
+
+  public Operator(
+      Scheduler scheduler, SimulatedCluster cluster, SplittableRandom random, Gateway gateway) {
+    this.gateway = gateway;
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.random = random;
@@ -93,7 +101,7 @@ public final class Operator {
           }
         };
     pendingCount++;
-    cluster.getClients().getFirst().execute(client -> request.accept(client, callback));
+    gateway.execute(client -> request.accept(client, callback));
   }
 
   /** Submits {@code commands} at the same time, and checks that none is refused. */
@@ -231,10 +239,7 @@ public final class Operator {
         "a query answers " + expectedCode + ": " + query,
         () -> {
           results.clear();
-          cluster
-              .getClients()
-              .getFirst()
-              .execute(client -> client.query(query, REQUEST_TIMEOUT.toNanos(), results::add));
+          gateway.execute(client -> client.query(query, REQUEST_TIMEOUT.toNanos(), results::add));
           return scheduler.runUntil(() -> !results.isEmpty(), TIMEOUT)
               && results.getFirst().getCode() == expectedCode;
         },
