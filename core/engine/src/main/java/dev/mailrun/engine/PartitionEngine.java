@@ -377,10 +377,15 @@ public final class PartitionEngine {
     return Sealer.estimateSpilledEntryCount(Objects.requireNonNull(handle.getRun()));
   }
 
+  /** Returns whether the next purge of the run moves it to the archive. */
+  public boolean isArchivingDue(RunHandle handle) {
+    return Archiver.isDue(Objects.requireNonNull(handle.getRun()), state.getContext());
+  }
+
   /** Returns about how many items the next purge of the run touches, besides sealed entries. */
   public int estimatePurgedItemCount(RunHandle handle) {
     Run run = Objects.requireNonNull(handle.getRun());
-    return Archiver.isDue(run, state.getContext())
+    return isArchivingDue(handle)
         ? Archiver.estimateItemCount(run)
         : Retention.estimateItemCount(run);
   }

@@ -13,6 +13,7 @@ import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Task;
@@ -51,6 +52,9 @@ public final class RunHandle {
 
   /** A task that was built from {@link #run} as it is now. */
   private @Nullable Task preparedTask;
+
+  /** The items of the run's next purge, if the leader has read them before proposing it. */
+  private @Nullable ItemPrefetch purgePrefetch;
 
   private @Nullable IndexEntries indexEntries;
 
@@ -327,6 +331,16 @@ public final class RunHandle {
     return preparedTask != null && preparedTask.getFirstPosition() == firstPosition
         ? preparedTask
         : null;
+  }
+
+  /** The caller keeps the run pinned from the creation of {@code prefetch} until it sets null. */
+  public void setPurgePrefetch(@Nullable ItemPrefetch prefetch) {
+    purgePrefetch = prefetch;
+  }
+
+  /** Returns the items that have already been read for {@code command}, or null. */
+  public @Nullable ItemPrefetch findCompletedPrefetch(Command command) {
+    return command.hasPurge() ? purgePrefetch : null;
   }
 
   boolean isDecoded() {

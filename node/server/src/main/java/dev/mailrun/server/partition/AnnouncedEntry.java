@@ -94,7 +94,9 @@ final class AnnouncedEntry {
 
   @Nullable ItemPrefetch getItemPrefetch(int position) {
     ItemRead read = itemReads[position];
-    return read == null ? null : read.prefetch;
+    return read == null
+        ? commands.getRun(position).findCompletedPrefetch(commands.getCommand(position))
+        : read.prefetch;
   }
 
   /** Unpins the runs of an entry that will not be applied. */

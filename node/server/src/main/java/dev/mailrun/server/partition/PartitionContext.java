@@ -18,7 +18,8 @@ import java.util.function.Supplier;
  *
  * @param prefetchExecutor runs the point reads that commands wait for
  * @param scanExecutor runs index scans, which can be slow
- * @param searchExecutor runs listings, so that no timeout or task waits for them
+ * @param searchExecutor runs listings and the reads of archiving, so that no timeout or task waits
+ *     for them
  * @param policy the policy that leaders on this node put into the log
  */
 public record PartitionContext(
@@ -86,6 +87,15 @@ public record PartitionContext(
           return read;
         },
         _ -> callback.run());
+  }
+
+  /** Executes {@code read} without delaying commands, tasks or the queries of one run. */
+  void readItemsInBackground(ItemRead read, Runnable callback) {
+    searchExecutor.execute(
+        () -> {
+          read.readItems(store);
+          loop.execute(callback);
+        });
   }
 
   private <T> void executeScan(

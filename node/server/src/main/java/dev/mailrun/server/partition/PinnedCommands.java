@@ -81,6 +81,7 @@ final class PinnedCommands {
     RunHandle run = runs.get(position);
     Command command = commands.get(position);
     return engine.mayReadItems(run, command.getKindCase())
+            && run.findCompletedPrefetch(command) == null
         ? engine.createCommandPrefetch(run, command)
         : null;
   }

@@ -20,7 +20,9 @@ import java.util.function.Consumer;
 public final class ReadBudget {
   /** What the values are read for. */
   public enum Purpose {
-    COMMAND(3),
+    COMMAND(2),
+    /** The items of closed runs, from before the command that archives them until its result. */
+    ARCHIVING(1),
     TASK(4),
     /** The events that a worker's commit receives in its answer. */
     OUTCOME(2),

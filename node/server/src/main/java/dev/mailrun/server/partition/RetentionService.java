@@ -1,5 +1,7 @@
 package dev.mailrun.server.partition;
 
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -15,12 +17,20 @@ final class RetentionService extends DueIndexService {
   /** A purge deletes about this many events or entries in the time of a short command. */
   private static final int ITEMS_PER_TOKEN = 16;
 
+  private final ItemRead.Loader archivingLoader;
+
   RetentionService(Leadership leadership) {
     super(
         leadership,
         Table.RETENTION,
         Scheduler.WorkClass.MAINTENANCE,
         limitTokens(leadership, MAX_TOKENS_IN_FLIGHT));
+    PartitionContext context = leadership.getContext();
+    archivingLoader =
+        new ItemRead.Loader(
+            context.readBudget().getShare(ReadBudget.Purpose.ARCHIVING),
+            context::readItemsInBackground,
+            leadership::isActive);
   }
 
   @Override
@@ -44,11 +54,37 @@ final class RetentionService extends DueIndexService {
       job.holdTokens(group, 1 + extraTokenCount);
       queue.chargeItems(extraTokenCount);
     }
-    leadership.submit(
+    Command purge =
         Command.newBuilder()
             .setRunId(run.getRunId())
             .setPurge(PurgeRun.getDefaultInstance())
-            .build(),
-        result -> job.complete(run, !Results.isRetryable(result)));
+            .build();
+    PartitionEngine engine = leadership.getEngine();
+    ItemPrefetch prefetch =
+        engine.isArchivingDue(run) ? engine.createCommandPrefetch(run, purge) : null;
+    if (prefetch == null) {
+      leadership.submit(purge, result -> job.complete(run, !Results.isRetryable(result)));
+    } else {
+      submitAfterReads(run, purge, prefetch, job);
+    }
+  }
+
+  /**
+   * Archiving reads every item of a run. If it did so after its proposal, all later commands of the
+   * partition and all reads of records on the node would wait for that.
+   */
+  private void submitAfterReads(RunHandle run, Command purge, ItemPrefetch prefetch, Job job) {
+    archivingLoader.loadItems(
+        prefetch,
+        reservation -> {
+          run.setPurgePrefetch(prefetch);
+          leadership.submit(
+              purge,
+              result -> {
+                run.setPurgePrefetch(null);
+                reservation.releaseBytes();
+                job.complete(run, !Results.isRetryable(result));
+              });
+        });
   }
 }

@@ -1,7 +1,5 @@
 package dev.mailrun.server.partition;
 
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.PartitionEngine;
@@ -10,6 +8,8 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.ResultCode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -246,6 +246,45 @@ class RetentionServiceTest {
   @Test
   void fewArchivingCommandsOfLongRunsAreInFlight() {
     int runCount = 20;
+    List<Command> completions = startRunsThatHaveReadEvents(runCount);
+    long previousCount = countPurgesOfRuns();
+    harness.setCommitDelayMillis(1_000);
+    completions.forEach(harness::submit);
+
+    harness.advanceMillis(2_500);
+    assertThat(countPurgesOfRuns() - previousCount).isBetween(1L, 2L);
+
+    harness.setCommitDelayMillis(1);
+    harness.advanceMillis(10_000);
+    for (int index = 0; index < runCount; index++) {
+      assertThat(harness.store.get(Table.ARCHIVED_RUNS, RunKeys.encodeRunKey("run-" + index)))
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void archivingIsProposedOnlyAfterItsReadsSoThatNoSendWaitsForThem() {
+    List<Command> completions = startRunsThatHaveReadEvents(2);
+    long previousCount = countPurgesOfRuns();
+    List<Runnable> reads = new ArrayList<>();
+    harness.searchExecutor = reads::add;
+
+    harness.submit(completions.getFirst());
+    harness.advanceMillis(100);
+    sendEvent("run-1", 1_001);
+    harness.advanceMillis(100);
+    assertThat(reads).hasSize(1);
+    assertThat(countPurgesOfRuns()).isEqualTo(previousCount);
+    assertThat(harness.appliedCommands)
+        .anyMatch(command -> command.getSend().getReferenceId().equals("r1001"));
+
+    reads.getFirst().run();
+    harness.advanceMillis(5_000);
+    assertThat(harness.store.get(Table.ARCHIVED_RUNS, RunKeys.encodeRunKey("run-0"))).isNotNull();
+  }
+
+  /** Returns the commits that complete the runs, each of which has read 1,000 events at once. */
+  private List<Command> startRunsThatHaveReadEvents(int runCount) {
     for (int index = 0; index < runCount; index++) {
       startRunWithEvents("run-" + index);
     }
@@ -260,19 +299,7 @@ class RetentionServiceTest {
       completions.add(createCommit("run-" + index, completion));
     }
     harness.advanceMillis(5_000);
-    long previousCount = countPurgesOfRuns();
-    harness.setCommitDelayMillis(1_000);
-    completions.forEach(harness::submit);
-
-    harness.advanceMillis(2_500);
-    assertThat(countPurgesOfRuns() - previousCount).isBetween(1L, 2L);
-
-    harness.setCommitDelayMillis(1);
-    harness.advanceMillis(10_000);
-    for (int index = 0; index < runCount; index++) {
-      assertThat(harness.store.get(Table.ARCHIVED_RUNS, RunKeys.encodeRunKey("run-" + index)))
-          .isNotNull();
-    }
+    return completions;
   }
 
   private long countPurgesOfRuns() {
