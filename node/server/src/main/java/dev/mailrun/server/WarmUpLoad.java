@@ -7,6 +7,7 @@ import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineage;
@@ -33,12 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sender and the worker of a {@link WarmUp}, on one connection. It keeps a fixed number of runs
- * in flight, each with three events and a step after each event.
+ * in flight, with a step after each event. Half of them are long enough to be sealed into blocks.
  */
 final class WarmUpLoad implements ConnectionHandler {
   private static final String NAME = "warm-up";
   private static final int CONCURRENT_RUNS = 32;
-  private static final int EVENTS_PER_RUN = 3;
+  private static final int EVENTS_PER_SHORT_RUN = 3;
+  private static final int EVENTS_PER_LONG_RUN = 24;
+  private static final String LONG_RUN_PREFIX = "long-";
   private static final long WAIT_TIMEOUT_MILLIS = 86_400_000;
   private static final long PING_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS / 10);
@@ -47,6 +50,9 @@ final class WarmUpLoad implements ConnectionHandler {
           .setContentType("application/json")
           .setData(ByteString.copyFromUtf8("1".repeat(200)))
           .build();
+
+  private static final Payload LARGE_PAYLOAD =
+      PAYLOAD.toBuilder().setData(ByteString.copyFromUtf8("1".repeat(1_000))).build();
 
   private final EventLoop loop;
   private final Map<Long, Task> tasksByCommitRequestId = new HashMap<>();
@@ -78,7 +84,7 @@ final class WarmUpLoad implements ConnectionHandler {
             .setCredits(4 * CONCURRENT_RUNS)
             .setCreditBytes(16 << 20);
     for (int count = 0; count < CONCURRENT_RUNS; count++) {
-      startRun(output);
+      startRun(output, /* isLong= */ count % 2 == 0);
     }
     connection.send(output.build());
     sendPings(connection);
@@ -95,7 +101,7 @@ final class WarmUpLoad implements ConnectionHandler {
     NodeFrame input = NodeFrame.parseFrom(bytes);
     ClientFrame.Builder output = ClientFrame.newBuilder().setCredits(input.getTasksCount());
     for (Task task : input.getTasksList()) {
-      output.setCreditBytes(output.getCreditBytes() + task.getSerializedSize());
+      output.setCreditBytes(output.getCreditBytes() + HistoryBlocks.computeExpandedSize(task));
       addRequest(
           output,
           Request.newBuilder().setTaskToken(task.getToken()).setCommand(createCommit(task)));
@@ -116,13 +122,13 @@ final class WarmUpLoad implements ConnectionHandler {
   }
 
   private void continueRun(ClientFrame.Builder output, Task task) {
-    if (countEvents(task) == EVENTS_PER_RUN) {
+    if (hasAllEvents(task)) {
       completedRunCount.incrementAndGet();
       Query.Builder query = Query.newBuilder().setRunId(task.getRunId());
       addRequest(
           output,
           Request.newBuilder().setQuery(query.setDescribe(DescribeRun.getDefaultInstance())));
-      startRun(output);
+      startRun(output, isLongRun(task));
       return;
     }
     if (timesOut(task)) {
@@ -132,7 +138,7 @@ final class WarmUpLoad implements ConnectionHandler {
         SendEvent.newBuilder()
             .setName(NAME)
             .setReferenceId("event-" + lastRequestId)
-            .setPayload(PAYLOAD);
+            .setPayload(isLongRun(task) ? LARGE_PAYLOAD : PAYLOAD);
     Request.Builder request =
         Request.newBuilder()
             .setCommand(Command.newBuilder().setRunId(task.getRunId()).setSend(send));
@@ -142,7 +148,8 @@ final class WarmUpLoad implements ConnectionHandler {
     }
   }
 
-  private void startRun(ClientFrame.Builder output) {
+  private void startRun(ClientFrame.Builder output, boolean isLong) {
+    String runId = (isLong ? LONG_RUN_PREFIX : "short-") + lastRequestId;
     StartRun.Builder start =
         StartRun.newBuilder()
             .setWorkflow(NAME)
@@ -150,8 +157,7 @@ final class WarmUpLoad implements ConnectionHandler {
             .setRequestToken(lastRequestId + 1);
     addRequest(
         output,
-        Request.newBuilder()
-            .setCommand(Command.newBuilder().setRunId("run-" + lastRequestId).setStart(start)));
+        Request.newBuilder().setCommand(Command.newBuilder().setRunId(runId).setStart(start)));
   }
 
   private static Command createCommit(Task task) {
@@ -166,7 +172,7 @@ final class WarmUpLoad implements ConnectionHandler {
           HistoryEntry.newBuilder()
               .setStep(StepEntry.newBuilder().setName(NAME).setResult(PAYLOAD)));
     }
-    if (countEvents(task) == EVENTS_PER_RUN) {
+    if (hasAllEvents(task)) {
       commit.setComplete(PAYLOAD);
     } else {
       WaitEntry.Builder wait = WaitEntry.newBuilder().addNames(NAME).setMaxEvents(1);
@@ -178,6 +184,14 @@ final class WarmUpLoad implements ConnectionHandler {
               .setWait(countEvents(task) == 0 ? wait.setTimeoutMs(WAIT_TIMEOUT_MILLIS) : wait));
     }
     return Command.newBuilder().setRunId(task.getRunId()).setCommit(commit).build();
+  }
+
+  private static boolean isLongRun(Task task) {
+    return task.getRunId().startsWith(LONG_RUN_PREFIX);
+  }
+
+  private static boolean hasAllEvents(Task task) {
+    return countEvents(task) == (isLongRun(task) ? EVENTS_PER_LONG_RUN : EVENTS_PER_SHORT_RUN);
   }
 
   /** Without timeouts in the profile, a node's first storm would deoptimize its engine. */
