@@ -24,6 +24,9 @@ Only the chosen option of each row was built. The others fail by argument, not b
   open after an answer from a failed run, so such a send ended as unknown after 15 s. It missed `EVENT_CLOSED` from an open run that then fails and is reset, and clients of 0.3.0.
   Now a retry says for how long its earlier attempt is valid. A run that refuses it records that time, and refuses resets until then. Refusing the late attempt
   instead would need the time of its transmission in every send. Deliveries between runs are fenced by their stamps.
+- **Only the last holder of a key was asked for redirected events.** The independent check put a third holder after the one that got the payment, and the reset
+  passed. The key now records its last receiver and the holders since, and refuses the claim itself. Comparing times of two partitions would have been inexact.
+- **A cancelled run that had parked ends as failed,** so the runbook's bulk reset shipped its order. That now needs force.
 - **A resume races a compensation.** New code may catch the failure and start a refund, which has no entry until it ends. A resume at that
   moment would retry the booking too. So the task of such a run commits before any step, and that commit ends the right to retry.
 - **The follow-up run's ID** derived from the instance alone. A second close would have forwarded to a closed run, or, after its purge, reused its

@@ -32,6 +32,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairTest {
   private static final EventKey<String> SCAN = EventKey.of("scan", String.class);
@@ -186,6 +188,49 @@ class RepairTest {
     client.reset("a", ResetOptions.DEFAULT.withForce());
     assertThat(client.awaitResult("a", String.class, Duration.ZERO)).isEqualTo("buffered");
     assertThat(client.listDeadLetters()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1, false", "true, 20, false", "false, 1, true"})
+  void onlyAnEventAfterTheFailureNeedsForceHoweverManyHoldersFollow(
+      boolean isAfterFailure, int laterHolderCount, boolean isResettable) {
+    environment.register(
+        WorkflowDefinition.of(
+            "holder",
+            Void.class,
+            (context, unused) -> {
+              context.claimKey("k");
+              return context.waitFor(SCAN).payload();
+            }));
+    Runnable receiveEvent =
+        () -> {
+          client.start("receiver", "holder", null);
+          client.sendToKey("k", SCAN, "paid", ReferenceId.of("r1"), IfUnclaimed.REFUSE);
+        };
+    if (!isAfterFailure) {
+      receiveEvent.run();
+    }
+    startRun(
+        define(
+            context -> {
+              context.claimKey("k");
+              executeStep(context, "book");
+              return "booked";
+            }));
+    if (isAfterFailure) {
+      receiveEvent.run();
+    }
+    for (int index = 0; index < laterHolderCount; index++) {
+      client.start("holder-" + index, "holder", null);
+      client.terminate("holder-" + index, "unused");
+    }
+
+    if (!isResettable) {
+      assertThatThrownBy(() -> client.reset("a", ResetOptions.DEFAULT))
+          .hasMessageContaining("has brought events to run \"receiver\"");
+    }
+    client.reset("a", isResettable ? ResetOptions.DEFAULT : ResetOptions.DEFAULT.withForce());
+    assertThat(client.describe("a").orElseThrow().resets()).hasSize(1);
   }
 
   @Test

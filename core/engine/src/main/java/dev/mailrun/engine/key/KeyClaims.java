@@ -62,6 +62,9 @@ final class KeyClaims {
     } else if (handover.getAfterSequence() == state.getCopiedSequence()
         && !KeyRecords.isHolderReceiving(key)) {
       KeyReferences.addHandover(key, handover, context);
+      if (handover.getEventsCount() > 0) {
+        KeyRedirections.recordReceiver(state, handover.getMember());
+      }
       state.setCopiedSequence(handover.getLastSequence());
       if (!handover.getHasMore()) {
         KeyRecords.forgetHolder(key);
@@ -80,6 +83,14 @@ final class KeyClaims {
       if (state.getBucketsCount() > 0) {
         return DELIVERY_PENDING;
       }
+      CommandResult refusal =
+          claim.getRefusesRedirection()
+              ? KeyRedirections.findRefusal(state, claim.getMember())
+              : null;
+      if (refusal != null) {
+        return refusal;
+      }
+      KeyRedirections.recordHolder(state, claim.getMember());
       state
           .setHolder(createFirstReceiver(state, claim).setEnd(state.getEndEvent()))
           .setCopiedSequence(claim.getEventCount())
@@ -126,6 +137,7 @@ final class KeyClaims {
         state.setOvertakenEnd(state.getEndEvent());
       }
       receivers.put(claim.getMember(), receiver);
+      KeyRedirections.recordReceiver(state, claim.getMember());
       Subscribers.storeBucket(key, bucket, receivers);
       if (subscriberCount == 0) {
         KeyRecords.advanceEpoch(key);

@@ -25,7 +25,6 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.protocol.KeyAnswer;
 import dev.mailrun.protocol.KeyEntry;
-import dev.mailrun.protocol.KeyHandover;
 import dev.mailrun.protocol.KeyMember;
 import dev.mailrun.protocol.KeyRouting;
 import dev.mailrun.protocol.Keys;
@@ -122,7 +121,10 @@ public final class KeyMessages {
                     .setInstanceId(run.record.getInstanceId())
                     .setClaimId(membership.getClaimId()))
             .setEventCount(run.mailbox.getEventCount())
-            .setDeliveryStamp(membership.getDeliveryStamp());
+            .setDeliveryStamp(membership.getDeliveryStamp())
+            .setRefusesRedirection(
+                run.hasPendingReset()
+                    && !run.record.getReset().getPending().getRequest().getForce());
     if (getStep(run).hasHandover()) {
       claim.setHandover(getStep(run).getHandover());
     }
@@ -144,12 +146,6 @@ public final class KeyMessages {
           run,
           membership.setDeliveryStamp(
               Math.max(membership.getDeliveryStamp(), answer.getRenewedStamp())));
-    } else if (isRedirected(run, details.getHandover())) {
-      refuseReset(
-          run,
-          entry,
-          "has brought events to run \"%s\" since the failure; set force to claim it anyway"
-              .formatted(details.getHandover().getMember().getRunId()));
     } else if (details.hasHandover()) {
       step.setHandover(details.getHandover());
     } else if (details.hasRoute()) {
@@ -165,9 +161,11 @@ public final class KeyMessages {
       refuseReset(
           run,
           entry,
-          answer.getCode() == RESULT_CODE_KEY_IN_USE
-              ? "is in use by another run"
-              : "is refused: " + answer.getMessage());
+          switch (answer.getCode()) {
+            case RESULT_CODE_KEY_IN_USE -> "is in use by another run";
+            case RESULT_CODE_RESET_REFUSED -> answer.getMessage();
+            default -> "is refused: " + answer.getMessage();
+          });
     } else if (isJoining && answer.getCode() == RESULT_CODE_OK) {
       Memberships.setMembership(run, membership.clearIsPending());
       resolveOperation(run, RESULT_CODE_OK, context);
@@ -177,14 +175,6 @@ public final class KeyMessages {
       Memberships.removeMembership(run, entry.getKey());
       resolveOperation(run, answer.getCode(), context);
     }
-  }
-
-  /** Returns whether the last holder of a key that a reset claims has received events by it. */
-  private static boolean isRedirected(Run run, KeyHandover handover) {
-    return run.hasPendingReset()
-        && !run.record.getResetOrBuilder().getPendingOrBuilder().getRequest().getForce()
-        && handover.getEventsCount() > 0
-        && handover.getMember().getInstanceId() != run.record.getInstanceId();
   }
 
   private static void refuseReset(Run run, KeyEntry entry, String cause) {

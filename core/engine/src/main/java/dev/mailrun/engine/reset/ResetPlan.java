@@ -1,5 +1,6 @@
 package dev.mailrun.engine.reset;
 
+import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
@@ -134,6 +135,8 @@ final class ResetPlan {
     FailureState failure = run.record.getResetOrBuilder().getFailure();
     if (effect != null) {
       return effect;
+    } else if (run.record.getCancellation() == CANCELLATION_REQUESTED) {
+      return "The run was cancelled, and would execute the steps before its next wait regardless";
     } else if (getWithdrawal().hasTransferredEvents()) {
       return "Events of the run were re-sent or forwarded to another run";
     } else if (!run.record.getParentRunId().isEmpty()) {

@@ -387,7 +387,8 @@ class ResetTest extends EngineTestBase {
     run.closeMailbox();
     assertThat(run.readHistory().getLast().getCloseMailbox().getEventsCount()).isEqualTo(2);
     run.fail();
-    reset(atPosition(0));
+    assertRefused(run, atPosition(0), "was cancelled");
+    reset(atPosition(0).setForce(true));
     assertThat(run.describe().getStatus()).isEqualTo(RUN_STATUS_CANCELLING);
     assertThat(run.send("scan", "s3").getCode()).isEqualTo(RESULT_CODE_RUN_CLOSED);
   }
