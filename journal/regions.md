@@ -72,3 +72,9 @@ with a p99 of 202 ms, and for sends during the return, with 684 ms. The second h
 One such run with the fixed proxy, a light load and cold JVMs again violated none of P1 to P8 and repeated no step. The longest send took 1.4 s, and the latest
 timeout reached its handler after 1.5 s. Its verdict was still a failure: healthy timeouts had a p99 of 213 ms against 100, and sends during the return 467 ms against 250.
 I have not separated the share of the shared cores from that of the distance.
+
+## On separate machines
+
+**Question.** With real TCP over round trips of 20, 60 and 70 ms, is the ack p99 at most 150 ms at thousands of sends a second, also while the replication factor rises to 5,
+and do sends resume within 10 s when the leaders' region is cut off? The development machine's kernel cannot delay packets, and its proxy has no TCP windows.
+The smallest cluster has two nodes in each region, a machine for workers in two of them, and a generator.
