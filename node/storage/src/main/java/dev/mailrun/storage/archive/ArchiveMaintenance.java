@@ -4,7 +4,6 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.storage.disk.Disk;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -139,12 +138,25 @@ final class ArchiveMaintenance {
     return !merges.isEmpty();
   }
 
+  boolean hasMerges(FileKind kind) {
+    return merges.stream().anyMatch(merge -> merge.kind == kind);
+  }
+
+  /** Returns whether a file is being rewritten alone, to free the space of its garbage. */
+  boolean hasRewrite(FileKind kind) {
+    return merges.stream().anyMatch(merge -> merge.kind == kind && merge.inputs.size() == 1);
+  }
+
   /**
-   * Continues the smallest merge, so that a large one does not let new files accumulate. Returns
-   * the bytes that it has copied.
+   * Continues the smallest merge of {@code kind}, so that a large one does not let new files
+   * accumulate. Returns the bytes that it has copied.
    */
-  long continueMerge(long maxBytes, boolean isDiskNearlyFull) {
-    Merge merge = Collections.min(merges, Comparator.comparingLong(each -> each.liveBytes));
+  long continueMerge(FileKind kind, long maxBytes, boolean isDiskNearlyFull) {
+    Merge merge =
+        merges.stream()
+            .filter(each -> each.kind == kind)
+            .min(Comparator.comparingLong(each -> each.liveBytes))
+            .orElseThrow();
     if (disk.getFreeBytes() <= merge.liveBytes) {
       abandonMerge(merge);
       return 0;

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -61,7 +62,8 @@ public class ArchiveStore implements StateStore {
   /** Merges copy up to this many bytes for each sealed one, which exceeds what they need. */
   private static final int MERGE_RATIO = 8;
 
-  // The bounds of what one flush copies. These and the next are multiples of the size of a seal.
+  // The bounds of what one flush copies. The first holds only without new rows, or to free space.
+  // These and the next are multiples of the size of a seal.
   private static final int MIN_MERGE_SEALS = 4;
   private static final int MAX_MERGE_SEALS = 64;
 
@@ -98,7 +100,9 @@ public class ArchiveStore implements StateStore {
   /** Shared from getting a version until it is read or pinned. */
   private final ReadWriteLock readBarrier = new ReentrantReadWriteLock();
 
-  private final AtomicLong mergeDebtBytes = new AtomicLong();
+  /** Histories are larger, and must not pay for the merges of runs. */
+  private final Map<FileKind, Long> mergeDebtBytes = new ConcurrentHashMap<>();
+
   private @Nullable Compressor compressor;
   private boolean isClosed;
   private volatile @Nullable RuntimeException failure;
@@ -198,8 +202,10 @@ public class ArchiveStore implements StateStore {
         });
     if (isOverfull.get()) {
       sealRows(maxStagedBytes);
-      if (mergeDebtBytes.get() > (long) MAX_DEBT_SEALS * settings.sealBytes()) {
-        mergeFiles(MERGE_RATIO * maxStagedBytes);
+      for (FileKind kind : FileKind.values()) {
+        if (mergeDebtBytes.getOrDefault(kind, 0L) > (long) MAX_DEBT_SEALS * settings.sealBytes()) {
+          mergeFiles(kind, MERGE_RATIO * maxStagedBytes);
+        }
       }
     }
   }
@@ -286,11 +292,9 @@ public class ArchiveStore implements StateStore {
       boolean isIdle = !hasNewRows;
       hasNewRows = false;
       sealRows(isIdle ? 1 : settings.sealBytes());
-      mergeFiles(
-          Math.clamp(
-              mergeDebtBytes.get(),
-              (long) MIN_MERGE_SEALS * settings.sealBytes(),
-              (long) MAX_MERGE_SEALS * settings.sealBytes()));
+      for (FileKind kind : FileKind.values()) {
+        mergeFiles(kind, computeMergeBudget(kind, isIdle));
+      }
       isDiskNearlyFull = false;
     }
     List<ArchiveFile> droppedFiles = List.copyOf(retiredFiles);
@@ -301,34 +305,45 @@ public class ArchiveStore implements StateStore {
     }
   }
 
+  private long computeMergeBudget(FileKind kind, boolean isIdle) {
+    var hasRewrite = new AtomicBoolean();
+    runLocked(maintenanceLock, () -> hasRewrite.set(maintenance.hasRewrite(kind)));
+    long minSealCount = isIdle || isDiskNearlyFull || hasRewrite.get() ? MIN_MERGE_SEALS : 0;
+    return Math.clamp(
+        mergeDebtBytes.getOrDefault(kind, 0L),
+        minSealCount * settings.sealBytes(),
+        (long) MAX_MERGE_SEALS * settings.sealBytes());
+  }
+
   private void sealRows(long minSealedBytes) {
     runLocked(
         maintenanceLock,
         () -> {
           for (FileKind kind : FileKind.values()) {
-            mergeDebtBytes.addAndGet(MERGE_RATIO * maintenance.sealRows(kind, minSealedBytes));
+            mergeDebtBytes.merge(
+                kind, MERGE_RATIO * maintenance.sealRows(kind, minSealedBytes), Long::sum);
             maintenance.planWork(kind, isDiskNearlyFull);
           }
         });
   }
 
   /** Each step releases the lock, for which a write or a deletion of slots may wait. */
-  private void mergeFiles(long budgetBytes) {
+  private void mergeFiles(FileKind kind, long budgetBytes) {
     var hasMerges = new AtomicBoolean(true);
     var copiedBytes = new AtomicLong();
     while (copiedBytes.get() < budgetBytes && hasMerges.get()) {
       runLocked(
           maintenanceLock,
           () -> {
-            if (maintenance.hasMerges()) {
+            if (maintenance.hasMerges(kind)) {
               copiedBytes.addAndGet(
-                  maintenance.continueMerge(settings.sealBytes(), isDiskNearlyFull));
+                  maintenance.continueMerge(kind, settings.sealBytes(), isDiskNearlyFull));
             }
-            hasMerges.set(maintenance.hasMerges());
+            hasMerges.set(maintenance.hasMerges(kind));
           });
     }
-    mergeDebtBytes.updateAndGet(
-        debtBytes -> hasMerges.get() ? Math.max(0, debtBytes - copiedBytes.get()) : 0);
+    mergeDebtBytes.computeIfPresent(
+        kind, (_, debtBytes) -> hasMerges.get() ? Math.max(0, debtBytes - copiedBytes.get()) : 0);
     ArchiveVersion version = state.getLatest();
     if (hasMerges.get()
         || version.runs().staged() != null

@@ -177,7 +177,7 @@ final class RecordCleaner {
             GARBAGE_RATIO
                 * (liveBytes
                     + orderedStoreBytes
-                    + Math.min(archiveBytes, MAX_ARCHIVE_RATIO * liveBytes)),
+                    + Math.min((double) archiveBytes, MAX_ARCHIVE_RATIO * liveBytes)),
             (double) MIN_GARBAGE_SEGMENTS * settings.segmentBytes());
     double availableBytes =
         Math.min(

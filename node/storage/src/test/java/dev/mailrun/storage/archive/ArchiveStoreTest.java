@@ -21,6 +21,7 @@ import dev.mailrun.storage.recordlog.RecordLogSettings;
 import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -367,6 +368,35 @@ class ArchiveStoreTest {
     assertThat(store.getFileCount()).isLessThan(200);
     flushUntilIdle();
     assertThat(listFiles()).filteredOn(name -> name.endsWith(".runs")).hasSizeLessThan(40);
+  }
+
+  @Test
+  void mergeOfRunsIsPacedByNewRunsAndNotByHistories() {
+    for (int file = 0; file < 5; file++) {
+      var batch = new WriteBatch();
+      for (int index = 100 * file; index < 100 * (file + 1); index++) {
+        putRow(
+            batch, new Key(Table.ARCHIVED_RUNS, HEX.formatHex(createRunKey(index))), new byte[40]);
+      }
+      batch.sort();
+      var rows = new ArrayDeque<>(batch.getMutations());
+      store.addFile(store.prepareFile(rows::poll, rows.size()));
+    }
+    for (int index = 0; index < 40; index++) {
+      var batch = new WriteBatch();
+      byte[] body = new byte[SMALL.sealBytes()];
+      random.nextBytes(body);
+      putRow(batch, new Key(Table.ARCHIVED_HISTORIES, HEX.formatHex(createRunKey(index))), body);
+      store.write(batch);
+      store.flush();
+    }
+    // The five inputs, and the unfinished output.
+    assertThat(listFiles()).filteredOn(name -> name.endsWith(".runs")).hasSize(6);
+
+    flushUntilIdle();
+
+    assertThat(listFiles()).filteredOn(name -> name.endsWith(".runs")).hasSizeLessThan(4);
+    assertReadsMatch(store, expectedRows);
   }
 
   @Test

@@ -337,7 +337,7 @@ class RecordLogStoreTest extends StateStoreContract {
   void itemsUseTheIndexUntilRunsNeedIt() {
     int entryCount = 1000;
     int entryBytes = RecordEntry.KEY_OFFSET + encodeKey(0).length + Integer.BYTES;
-    RecordLogSettings settings = createSettings(entryCount * entryBytes * 10L / 7);
+    RecordLogSettings settings = createSettings(10L * entryCount * entryBytes / 7);
     StateStore store = openStore(settings);
     IntStream.range(0, 100).forEach(key -> putRun(store, key, 1));
     for (int key = 0; key < 700; key++) {
