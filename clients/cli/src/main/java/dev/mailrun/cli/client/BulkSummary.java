@@ -26,7 +26,7 @@ final class BulkSummary {
 
   /** The parts of a reason that differ from run to run. */
   private static final Pattern VARIABLE_PART =
-      Pattern.compile(" at position \\d+|(?<=Key|run|child) \".*?\"");
+      Pattern.compile(" at position \\d+| in \\d+ s$|(?<=Key|run|child) \".*?\"");
 
   private final boolean isDryRun;
   private final Map<String, ObjectNode> refusalsByReason = new HashMap<>();

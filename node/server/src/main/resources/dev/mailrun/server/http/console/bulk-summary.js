@@ -10,7 +10,7 @@ const MAX_EXAMPLE_COUNT = 3;
 const SKIPPED_CODES = ['run_closed', 'run_not_found'];
 
 /** The parts of a reason that differ from run to run. */
-const VARIABLE_PARTS = / at position \d+|(?<=Key|run|child) ".*?"/g;
+const VARIABLE_PARTS = / at position \d+| in \d+ s$|(?<=Key|run|child) ".*?"/g;
 
 const REFUSAL_COLUMNS = {
   Runs: ({runCount}) => formatNumber(runCount),

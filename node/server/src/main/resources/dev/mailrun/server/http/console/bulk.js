@@ -10,6 +10,7 @@ import {
   createResetBody,
   createResetFields,
   FORCE_ACKNOWLEDGEMENT,
+  namesForce,
   RESET_EXPLANATION,
 } from './reset.js';
 import {describeQuery} from './run-filter.js';
@@ -35,7 +36,6 @@ const ACTIONS = [
     createFields: createResetFields,
     createBody: createResetBody,
     hasDryRun: true,
-    hasForce: true,
   },
   {
     label: 'Resume',
@@ -115,8 +115,14 @@ async function offerAction(operation, steps) {
   const summary = new BulkSummary();
   const listedKeys = new Set();
   const selectedKeys = new Set();
-  const addResult = (run, result) =>
-    summary.addResult(run.runId, result) && selectedKeys.add(getRunKey(run));
+  const forcibleKeys = new Set();
+  const addResult = (run, result) => {
+    if (summary.addResult(run.runId, result)) {
+      selectedKeys.add(getRunKey(run));
+    } else if (result.code === 'reset_refused' && namesForce(result.detail)) {
+      forcibleKeys.add(getRunKey(run));
+    }
+  };
   const checkPage = async (listedRuns, signal) => {
     // A run is listed twice if its status changes in between.
     const runs = listedRuns.filter((run) => {
@@ -150,10 +156,10 @@ async function offerAction(operation, steps) {
       ),
     );
   }
-  if (action.hasForce && !values.force && summary.refusedCount > 0) {
+  if (forcibleKeys.size > 0) {
     const tryForce = () => {
       steps.output.querySelectorAll('.confirmation').forEach((element) => element.remove());
-      const forced = {...operation, values: {...values, force: true}, reviewedKeys: listedKeys};
+      const forced = {...operation, values: {...values, force: true}, reviewedKeys: forcibleKeys};
       offerAction(forced, steps).catch(steps.showError);
     };
     steps.output.append(

@@ -11,6 +11,11 @@ export const RESET_EXPLANATION =
 export const FORCE_ACKNOWLEDGEMENT =
   'I accept that effects, such as a shipment or a refund, may repeat. Force also overrides the risks that follow the first reason.';
 
+/** Other refusals may end by themselves, and a forced reset would then override an unseen risk. */
+export function namesForce(reason) {
+  return reason.includes('; set force to ');
+}
+
 export function createResetFields() {
   return [
     createCheckbox('Hold timeouts, until refused events are sent again', 'holdTimeouts'),
@@ -70,19 +75,16 @@ async function offerReset(run, values, {output, confirm}) {
     );
   }
 
-  /** Offers force only if a forced dry run passes. */
   async function showRefusal(error) {
     if (error.code !== 'reset_refused') {
       throw error;
     }
     output.replaceChildren(createAlert(error.message));
-    await offerStep(true).catch((forcedError) => {
-      if (forcedError.code !== 'reset_refused') {
-        throw forcedError;
-      }
-      const reason = forcedError.message === error.message ? '' : ` ${forcedError.message}`;
-      output.append(createElement('p.muted', {}, `Force does not override this.${reason}`));
-    });
+    if (namesForce(error.message)) {
+      await offerStep(true);
+    } else {
+      output.append(createElement('p.muted', {}, 'Force does not override this.'));
+    }
   }
 
   await offerStep(false).catch(showRefusal);
