@@ -173,6 +173,25 @@ final class ConsoleRepairTest extends SdkTestBase {
     assertThat(browser.executeScript("return query.get('closedBefore')")).isEqualTo("7000");
   }
 
+  /** A page is empty if the node has scanned its limit of runs without a match. */
+  @Test
+  void searchGoesOnThroughEmptyPages() throws Exception {
+    startRuns("rare", "order", 0, 1, RunState.RUNNING);
+    openPage("#/keys");
+    browser.waitForText("h1", "Keys");
+    browser.executeScript(
+        """
+        const original = window.fetch;
+        window.fetch = async (request) =>
+          window.hasMatches ? original(request) : Response.json({runs: [], nextPageToken: ''});
+        location.hash = '#/runs?label=test:rare';""");
+    browser.waitForText(".footer", "Searching");
+
+    browser.executeScript("window.hasMatches = true");
+
+    browser.waitForText(".footer", "1 in total");
+  }
+
   @Test
   void aFilterThatCannotBeUsedOffersNoBulkAction() throws Exception {
     openPage("#/runs?workflows=order");
@@ -455,7 +474,8 @@ final class ConsoleRepairTest extends SdkTestBase {
 
   private static void waitForPosition() throws Exception {
     browser.waitForText(".footer", "60 in total");
-    assertThat(browser.executeScript("return scrollY")).isEqualTo(900L);
+    browser.retryUntil(
+        "scrollY is 900", () -> browser.executeScript("return scrollY").equals(900L));
   }
 
   /** One node cannot get into those states here, so the page's fetch adds them to its answer. */

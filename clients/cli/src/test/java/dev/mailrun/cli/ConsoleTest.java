@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.cli.client.ApiClient;
+import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +41,7 @@ final class ConsoleTest {
     browser = new Browser(directory.resolve("profile"));
     credentials = new CredentialsDirectory(directory.resolve("credentials"));
     credentials.generate(List.of(), CredentialsDirectory.DEFAULT_VALIDITY);
+    credentials.addToken("eu", Set.of(Permission.READ, Permission.OPERATE), "eu/");
     cluster = TestCluster.start(directory, 1, 1, credentials, List.of());
     HttpClient client =
         HttpClient.newBuilder()
@@ -75,13 +78,49 @@ final class ConsoleTest {
     browser.typeText("[name=token]", readToken("read"), Keys.ENTER);
     browser.clickLabel("main", "Cancel");
     browser.clickLabel("dialog", "Cancel run");
-    browser.waitForText("dialog .alert", "lacks the right 'admin'");
+    browser.waitForText("dialog .alert", "lacks the right 'operate'");
     assertThat(http.describeRun("protected").path("status").asText()).isEqualTo("running");
     browser.clickLabel("dialog", "Close");
     browser.clickLabel("header", "Sign out");
     browser.waitForText("main", "Access token");
     assertThat(browser.executeScript("return sessionStorage.length + localStorage.length"))
         .isEqualTo(0L);
+  }
+
+  @Test
+  void tokenWithAPrefixStartsAtItsWorkflowsAndChangesOnlyItsRuns() throws Exception {
+    assertThat(http.startRun("eu/1", "eu/import", "{}").status()).isEqualTo(201);
+    assertThat(http.startRun("us/1", "us/import", "{}").status()).isEqualTo(201);
+    openSignIn("");
+    browser.typeText("[name=token]", readToken("eu"), Keys.ENTER);
+    browser.waitForText(".footer", "1 run of 1 workflow");
+
+    browser.clickLabel("nav", "Cluster");
+    browser.waitForText(".alert", "needs a token without a prefix");
+    browser.typeText("#open-run input", "us/1", Keys.ENTER);
+    browser.waitForText(".alert", "prefix \"eu/\"");
+    browser.clickLabel("nav", "Runs");
+    browser.clickLabel(".bulk", "Terminate");
+    browser.clickLabel("dialog", "Dry run");
+    browser.clickLabel("dialog", "Terminate 1 run");
+
+    browser.waitForText(".summary", "Changed runs: 1. Done");
+    assertThat(http.describeRun("eu/1").path("status").asText()).isEqualTo("cancelled");
+    assertThat(http.describeRun("us/1").path("status").asText()).isEqualTo("running");
+  }
+
+  @Test
+  void bulkActionWithoutItsRightStopsAndNamesIt() throws Exception {
+    http.startRun("read-only", "read-only", "{}");
+    openSignIn("#/runs?workflow=read-only");
+    browser.typeText("[name=token]", readToken("read"), Keys.ENTER);
+    browser.clickLabel(".bulk", "Cancel");
+    browser.clickLabel("dialog", "Dry run");
+
+    browser.clickLabel("dialog", "Cancel 1 run");
+
+    browser.waitForText("dialog .alert", "lacks the right 'operate'");
+    browser.waitForText(".summary", "Changed runs: 0. Stopped");
   }
 
   @Test

@@ -22,10 +22,12 @@ export function createLoadFailure(error, signal, retry) {
  * Loads `position.pageCount` pages of `list`, and returns the footer that loads further ones.
  *
  * `list.loadPage(number)` fetches a page, `list.render()` shows what has been fetched, and
- * `list.describeEnd()` returns null while more pages follow.
+ * `list.describeEnd()` returns null while more pages follow. If `loadPage` returns false, the page
+ * is incomplete: the footer is then returned at once, and the search goes on until `signal` aborts.
  */
 export async function createPagingFooter(list, {signal, position = {pageCount: 1}}) {
   const footer = createElement('div.footer');
+  const {promise: incompletePage, resolve: reportIncompletePage} = Promise.withResolvers();
   let loadedCount = 0;
 
   function loadMore() {
@@ -37,8 +39,13 @@ export async function createPagingFooter(list, {signal, position = {pageCount: 1
   async function loadPages() {
     try {
       while (loadedCount < position.pageCount && list.describeEnd() === null && !signal.aborted) {
-        await list.loadPage(loadedCount + 1);
-        loadedCount++;
+        if ((await list.loadPage(loadedCount + 1)) === false) {
+          list.render();
+          footer.replaceChildren('Searching…');
+          reportIncompletePage();
+        } else {
+          loadedCount++;
+        }
       }
       footer.replaceChildren(list.describeEnd() ?? createButton('Load more', loadMore));
     } catch (error) {
@@ -48,6 +55,6 @@ export async function createPagingFooter(list, {signal, position = {pageCount: 1
     position.restoreScroll?.();
   }
 
-  await loadPages();
+  await Promise.race([loadPages(), incompletePage]);
   return footer;
 }

@@ -5,7 +5,9 @@ import {createCard, createRow, createTable} from './dom.js';
 import {createPagingFooter} from './loading.js';
 
 const PAGE_SIZE = 50;
-const MAX_REQUESTS_PER_PAGE = 20;
+
+/** A search for rare runs shows its first results after this time. */
+const RENDER_INTERVAL_MS = 500;
 
 export async function createPagedTable({segments, query = {}, field, columns, emptyMessage}, view) {
   const table = createTable(columns, []);
@@ -14,12 +16,12 @@ export async function createPagedTable({segments, query = {}, field, columns, em
 
   // The API may answer with a short or empty page although more items follow.
   async function loadPage(pageNumber) {
-    const itemLimit = Math.min(items.length + PAGE_SIZE, pageNumber * PAGE_SIZE);
-    for (
-      let count = 0;
-      count < MAX_REQUESTS_PER_PAGE && pageToken !== null && items.length < itemLimit;
-      count++
-    ) {
+    const itemLimit = pageNumber * PAGE_SIZE;
+    const endTime = performance.now() + RENDER_INTERVAL_MS;
+    while (pageToken !== null && items.length < itemLimit) {
+      if (performance.now() > endTime) {
+        return false;
+      }
       const page = await requestJson(segments, {
         query: {...query, pageToken, pageSize: itemLimit - items.length},
         signal: view.signal,
@@ -27,6 +29,7 @@ export async function createPagedTable({segments, query = {}, field, columns, em
       items.push(...page[field]);
       pageToken = page.nextPageToken ?? null;
     }
+    return true;
   }
 
   function render() {
