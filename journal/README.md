@@ -91,6 +91,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [New TLS connections, and the gateway](gateway.md)
 - [Batches over HTTP, and what a single request costs](http-batches.md)
 - [Credentials and TLS](security.md)
+- [Token prefixes and reloading](token-prefixes.md)
 - [One linger for each acknowledgement, and warm leaders](turns.md)
 - [The latency of commands that wait for each other](sequential-latency.md)
 - [One scheduler for due work](scheduler.md)

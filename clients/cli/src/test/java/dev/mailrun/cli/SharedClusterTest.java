@@ -50,17 +50,6 @@ import org.junit.jupiter.api.io.TempDir;
 class SharedClusterTest {
   private static final EventKey<String> GO = EventKey.of("go", String.class);
   private static final String SECRET = "the-first-secret-of-the-shop";
-  private static final String WEBHOOKS =
-      """
-      shop.secret = %s
-      shop.prefix = eu/
-      shop.signature-header = X-Signature
-      shop.signature-format = hex
-      shop.run-id-pointer = /order
-      shop.event-name-pointer = /type
-      shop.reference-pointer = /id
-      shop.start-workflow = eu/idle
-      """;
 
   @TempDir static Path directory;
   private static CredentialsDirectory credentials;
@@ -158,7 +147,7 @@ class SharedClusterTest {
         eu.start(runId, "eu/leave", null);
         TestCluster.waitUntil(
             runId + " parks", () -> eu.describe(runId).orElseThrow().state() == RunState.PARKED);
-        assertThat(eu.describe(runId).orElseThrow().toString()).contains("confined to");
+        assertThat(eu.describe(runId).orElseThrow().toString()).contains("cannot use \"us/");
       }
       assertThat(us.describe("us/child")).isEmpty();
       assertThat(us.listEvents("us/receiver")).isEmpty();
@@ -360,7 +349,19 @@ class SharedClusterTest {
   }
 
   private static Path writeWebhooks(String secret) throws IOException {
-    return Files.writeString(directory.resolve("webhooks.conf"), WEBHOOKS.formatted(secret));
+    return Files.writeString(
+        directory.resolve("webhooks.conf"),
+        """
+      shop.secret = %s
+      shop.prefix = eu/
+      shop.signature-header = X-Signature
+      shop.signature-format = hex
+      shop.run-id-pointer = /order
+      shop.event-name-pointer = /type
+      shop.reference-pointer = /id
+      shop.start-workflow = eu/idle
+      """
+            .formatted(secret));
   }
 
   private static void addToken(String name, String... options) {

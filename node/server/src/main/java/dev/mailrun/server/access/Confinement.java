@@ -1,11 +1,13 @@
 package dev.mailrun.server.access;
 
+import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerKind;
-import dev.mailrun.protocol.Prefixes;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -22,37 +24,61 @@ import org.jspecify.annotations.Nullable;
  * protocol, so a new request cannot omit its names.
  */
 public final class Confinement {
-  private Confinement() {}
+  private final String prefix;
+  private String deniedName = "";
+
+  private Confinement(String prefix) {
+    this.prefix = prefix;
+  }
 
   /** Returns the denial of {@code command}, or null if all of its names have {@code prefix}. */
   public static @Nullable CommandResult checkCommand(String prefix, Command command) {
-    return prefix.isEmpty() || allowsCommand(prefix, command) ? null : createDenial(prefix);
+    if (prefix.isEmpty()) {
+      return null;
+    }
+    var check = new Confinement(prefix);
+    // The run ID of a send to a key is that of its holder, which the caller must not learn.
+    return check.allowsCommand(command)
+        ? null
+        : createDenial(
+            prefix,
+            command.getSend().hasKey() ? command.getSend().getKey().getKey() : check.deniedName);
   }
 
   /** Returns the denial of {@code query}, or null if all of its names have {@code prefix}. */
   public static @Nullable CommandResult checkQuery(String prefix, Query query) {
-    return prefix.isEmpty() || allowsQuery(prefix, query) ? null : createDenial(prefix);
+    if (prefix.isEmpty()) {
+      return null;
+    }
+    var check = new Confinement(prefix);
+    return check.allowsQuery(query) ? null : createDenial(prefix, check.deniedName);
   }
 
-  /** The message quotes no name, because the route of a key may have supplied it. */
-  public static CommandResult createDenial(String prefix) {
+  /** Quotes {@code name} unless it is empty. It must be one that the caller has supplied. */
+  public static CommandResult createDenial(String prefix, String name) {
     return Results.create(
         ResultCode.RESULT_CODE_PERMISSION_DENIED,
-        "The access token is confined to run IDs, keys, workflows and limit names with the prefix \"%s\""
-            .formatted(prefix));
+        "The access token is confined to run IDs, keys, workflows and limit names with the prefix \"%s\"%s"
+            .formatted(
+                prefix,
+                name.isEmpty()
+                    ? ""
+                    : ", and cannot use \""
+                        + Identifiers.truncateText(name, Limits.MAX_NAME_BYTES)
+                        + "\""));
   }
 
-  private static boolean allowsCommand(String prefix, Command command) {
-    return Prefixes.matchesId(prefix, command.getRunId())
+  private boolean allowsCommand(Command command) {
+    return allowsId(command.getRunId())
         && switch (command.getKindCase()) {
-          case START -> command.getStart().getWorkflow().startsWith(prefix);
-          case SEND -> allowsSend(prefix, command.getSend());
+          case START -> allowsName(command.getStart().getWorkflow());
+          case SEND -> allowsSend(command.getSend());
           case RESEND_DEAD_LETTER ->
-              Prefixes.matchesId(prefix, command.getResendDeadLetter().getTargetRunId())
-                  && allowsOptional(prefix, command.getResendDeadLetter().getStartWorkflow());
-          case COMMIT -> allowsCommit(prefix, command.getCommit());
+              allowsId(command.getResendDeadLetter().getTargetRunId())
+                  && allowsOptionalName(command.getResendDeadLetter().getStartWorkflow());
+          case COMMIT -> allowsCommit(command.getCommit());
           case FAIL_TASK ->
-              allowsOptional(prefix, command.getFailTask().getDecodeFailureBuild().getWorkflow());
+              allowsOptionalName(command.getFailTask().getDecodeFailureBuild().getWorkflow());
           case CANCEL, TERMINATE, RESUME, RESET, SET_TIMEOUT_HOLD, ACKNOWLEDGE_DEAD_LETTER -> true;
           case EXPIRE,
               PURGE,
@@ -66,42 +92,42 @@ public final class Confinement {
         };
   }
 
-  private static boolean allowsSend(String prefix, SendEvent send) {
-    return (!send.hasStart() || send.getStart().getWorkflow().startsWith(prefix))
-        && (!send.hasKey() || send.getKey().getKey().startsWith(prefix));
+  private boolean allowsSend(SendEvent send) {
+    return (!send.hasStart() || allowsName(send.getStart().getWorkflow()))
+        && (!send.hasKey() || allowsName(send.getKey().getKey()));
   }
 
-  private static boolean allowsCommit(String prefix, CommitTask commit) {
-    return allowsOptional(prefix, commit.getUnreadEventPolicy().getFollowUpWorkflow())
+  private boolean allowsCommit(CommitTask commit) {
+    return allowsOptionalName(commit.getUnreadEventPolicy().getFollowUpWorkflow())
         && commit.getPermitRequest().getLimitsList().stream()
-            .allMatch(limit -> limit.getName().startsWith(prefix))
-        && commit.getEntriesList().stream().allMatch(entry -> allowsEntry(prefix, entry));
+            .allMatch(limit -> allowsName(limit.getName()))
+        && commit.getEntriesList().stream().allMatch(entry -> allowsEntry(entry));
   }
 
-  private static boolean allowsEntry(String prefix, HistoryEntry entry) {
+  private boolean allowsEntry(HistoryEntry entry) {
     return switch (entry.getKindCase()) {
-      case START_CHILD -> allowsChild(prefix, entry.getStartChild());
+      case START_CHILD -> allowsChild(entry.getStartChild());
       case SEND_EVENT -> {
         SendEventEntry send = entry.getSendEvent();
-        yield allowsOptional(prefix, send.getKey())
-            && (send.getRunId().isEmpty() || Prefixes.matchesId(prefix, send.getRunId()));
+        yield allowsOptionalName(send.getKey())
+            && (send.getRunId().isEmpty() || allowsId(send.getRunId()));
       }
-      case KEY -> entry.getKey().getKey().startsWith(prefix);
+      case KEY -> allowsName(entry.getKey().getKey());
       case MARKER ->
           entry.getMarker().getKind() != MarkerKind.MARKER_KIND_CANCEL_CHILD
-              || Prefixes.matchesId(prefix, entry.getMarker().getName());
+              || allowsId(entry.getMarker().getName());
       case WAIT, STEP, CLOSE_MAILBOX -> true;
       case BLOCK, KIND_NOT_SET -> false;
     };
   }
 
-  private static boolean allowsChild(String prefix, StartChildEntry child) {
-    return Prefixes.matchesId(prefix, child.getRunId())
-        && child.getWorkflow().startsWith(prefix)
-        && child.getFollowingList().stream().allMatch(next -> allowsChild(prefix, next));
+  private boolean allowsChild(StartChildEntry child) {
+    return allowsId(child.getRunId())
+        && allowsName(child.getWorkflow())
+        && child.getFollowingList().stream().allMatch(next -> allowsChild(next));
   }
 
-  private static boolean allowsQuery(String prefix, Query query) {
+  private boolean allowsQuery(Query query) {
     return switch (query.getKindCase()) {
       case DESCRIBE,
           LIST_EVENTS,
@@ -110,13 +136,28 @@ public final class Confinement {
           READ_HISTORY,
           FIND_KEY_ROUTES,
           DESCRIBE_KEY ->
-          Prefixes.matchesId(prefix, query.getRunId());
-      case LIST_RUNS, SEARCH_RUNS ->
-          allowsOptional(prefix, Queries.getRunFilter(query).getWorkflow());
+          allowsId(query.getRunId());
+      case LIST_RUNS, SEARCH_RUNS -> allowsOptionalName(Queries.getRunFilter(query).getWorkflow());
       // restrictQuery filters these.
       case LIST_DEAD_LETTERS, SEARCH_DEAD_LETTERS, READ_CHANGES -> true;
       case FIND_RECEIVER, READ_KEY_REFERENCES, ACQUIRE_PERMITS, KIND_NOT_SET -> false;
     };
+  }
+
+  private boolean allowsId(String id) {
+    return allowsName(Keys.removePrefix(id));
+  }
+
+  private boolean allowsOptionalName(String name) {
+    return name.isEmpty() || allowsName(name);
+  }
+
+  private boolean allowsName(String name) {
+    if (!name.startsWith(prefix)) {
+      deniedName = name;
+      return false;
+    }
+    return true;
   }
 
   private static boolean allowsOptional(String prefix, String name) {
@@ -147,13 +188,13 @@ public final class Confinement {
                 && result.getKeyRoutes().getRoutesList().stream()
                     .allMatch(route -> allowsOptional(prefix, route.getRun().getRunId())))
         ? result
-        : Results.toQueryResult(createDenial(prefix));
+        : Results.toQueryResult(createDenial(prefix, ""));
   }
 
   /** Does the same for the answer of a key to a send. */
   public static CommandResult restrictResult(String prefix, CommandResult result) {
     if (!allowsOptional(prefix, result.getKey().getRoute().getRun().getRunId())) {
-      return createDenial(prefix);
+      return createDenial(prefix, "");
     }
     return allowsOptional(prefix, result.getKey().getRunId())
         ? result

@@ -32,9 +32,7 @@ public final class WorkerSession {
     boolean canSendTask();
 
     /** Returns the prefix of the worker's token, which all of its workflows have. */
-    default String getPrefix() {
-      return "";
-    }
+    String getPrefix();
 
     /** Returns the result of {@link CommandHandlers#validateCommand}, or a denial by the prefix. */
     @Nullable CommandResult validateCommand(Command command);

@@ -367,9 +367,11 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
       reject(RequestHandler.createDenial(Permission.WORKER));
       return;
     }
-    if (!hello.getWorkflowsList().stream().allMatch(name -> name.startsWith(grant.prefix()))) {
-      reject(Confinement.createDenial(grant.prefix()));
-      return;
+    for (String workflow : hello.getWorkflowsList()) {
+      if (!workflow.startsWith(grant.prefix())) {
+        reject(Confinement.createDenial(grant.prefix(), workflow));
+        return;
+      }
     }
     if (isWithinNameLimit(hello.getWorkerIdBytes())
         && isWithinNameLimit(hello.getBuildIdBytes())

@@ -146,6 +146,11 @@ class WorkerDiscoveryTest {
     }
 
     @Override
+    public String getPrefix() {
+      return "";
+    }
+
+    @Override
     public boolean canSendTask() {
       return true;
     }

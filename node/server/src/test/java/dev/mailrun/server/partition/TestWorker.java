@@ -99,6 +99,11 @@ public final class TestWorker implements WorkerSession.Link {
   }
 
   @Override
+  public String getPrefix() {
+    return "";
+  }
+
+  @Override
   public boolean canSendTask() {
     return true;
   }
