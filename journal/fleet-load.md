@@ -278,7 +278,7 @@ Neither rate was sustained. Servers took 513 µs a send at 25,000/s. Nodes did 1
 | Finding | Evidence |
 |---|---|
 | The compiler takes a third of a core for three minutes | 30 to 41% on a slow node, despite the AOT cache and the warm-up |
-| Cleaning the record log begins after some minutes, and costs as much as the store's writes | The flush thread went from 0 to 21% of a core |
+| Cleaning the record log begins after some minutes, and costs as much as the store's writes | The flush thread went from 0 to 21% of a core. [The cause was probably the archive's merges](aged-store.md#wrong-guesses) |
 | Backups fall behind | An increment took over 100 s. One node that answers late, or one change of leader, fails the whole backup. The newest was 447 s old at the end |
 | The first full backup is slow from a cold disk | About 14 MB/s a node, with 1,000 to 1,400 reads a second |
 | The refill runs at 15 to 35 MB/s, and repeats its work | It had not ended after five minutes. Leaders changed, and each change began the live runs again |
