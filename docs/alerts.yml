@@ -71,6 +71,10 @@ groups:
           / sum by (workflow) (rate(mailrun_workflow_closes_total[5m])) > 0.05
         labels: {severity: critical}
         annotations: {summary: "Over 5% of the closing runs of {{ $labels.workflow }} fail; see 'mailrun list --status failed --closed-newer-than 1h'"}
+      - alert: MailrunErasureLate
+        expr: mailrun_erasure_pending_seconds > 20 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} may not remove erased data within the default erasure-timeout; check its free disk space"}
       - alert: MailrunHandlersCrashing
         expr: sum by (workflow) (increase(mailrun_workflow_task_failures_total[5m])) > 10
         labels: {severity: critical}

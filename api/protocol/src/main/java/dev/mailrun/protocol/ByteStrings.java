@@ -6,6 +6,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /**
  * Exposes the array of a {@link ByteString}. Checksums, digests and compressors copy the read-only
@@ -56,5 +58,15 @@ public final class ByteStrings {
 
     @Override
     public void write(ByteBuffer value) {}
+  }
+
+  public static byte[] computeSha256(ByteString data) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(viewBytes(data));
+      return digest.digest();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK lacks SHA-256", e);
+    }
   }
 }

@@ -1,6 +1,8 @@
 package dev.mailrun.protocol;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Locale;
 
 /** The identifiers that derive from a key. They are part of the disk and wire formats. */
@@ -14,7 +16,9 @@ public final class Keys {
   private static final long DEFAULT_BUFFER_TIMEOUT_MILLIS = Duration.ofHours(24).toMillis();
 
   /** Clients cannot use this prefix, and no outbox does, because no instance ID is 0. */
-  private static final String REFERENCE_PREFIX = OutboxReferenceIds.formatPrefix(0);
+  public static final String REFERENCE_PREFIX = OutboxReferenceIds.formatPrefix(0);
+
+  private static final int KEY_HASH_BYTES = 8;
 
   /** The identity of an event in a mailbox. {@code key} is empty if it was sent by run ID. */
   public record Reference(String key, String referenceId) {}
@@ -58,6 +62,23 @@ public final class Keys {
       // Release 0.1.0 reserved no reference IDs.
       return new Reference("", storedId);
     }
+  }
+
+  /**
+   * Returns what stands for {@code key} in the reference IDs of an erased run. It still tells the
+   * events of two keys apart, and differs between runs.
+   */
+  public static String hashKey(String key, long instanceId) {
+    byte[] digest = ByteStrings.computeSha256(ByteString.copyFromUtf8(instanceId + ":" + key));
+    return HexFormat.of().formatHex(digest, 0, KEY_HASH_BYTES);
+  }
+
+  /** Replaces the key in {@code storedId}, if it has one, by its {@link #hashKey}. */
+  public static String eraseKey(String storedId, long instanceId) {
+    Reference reference = parseReference(storedId);
+    return reference.key().isEmpty()
+        ? storedId
+        : formatReference(hashKey(reference.key(), instanceId), reference.referenceId());
   }
 
   /** Returns a send to {@code key}, which a client routes as {@link KeyRouting} describes. */

@@ -1,5 +1,7 @@
 package dev.mailrun.protocol;
 
+import java.time.Duration;
+
 /** Limits and reserved values that clients and nodes share. */
 public final class Limits {
   public static final int MAX_PAYLOAD_BYTES = 1 << 20;
@@ -77,4 +79,11 @@ public final class Limits {
   public static final int MAX_WAIT_MILLIS = 300_000;
 
   private Limits() {}
+
+  /**
+   * Returns the erasure timeout for the value of its setting, in which 0 stands for the default.
+   */
+  public static long getErasureTimeoutMillis(long settingMillis) {
+    return settingMillis == 0 ? Duration.ofHours(24).toMillis() : settingMillis;
+  }
 }

@@ -2,6 +2,7 @@ package dev.mailrun.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** Maps run IDs to slots. The function is part of the disk and wire formats. */
@@ -29,12 +30,24 @@ public final class Slots {
     return new byte[] {(byte) (slot >>> Byte.SIZE), (byte) slot};
   }
 
-  /** Returns a run ID that routes a command to {@code slot}, after about {@link #COUNT} hashes. */
+  /** Returns a run ID that routes a command to {@code slot}. */
   public static String findRunId(int slot) {
-    int candidate = 0;
-    while (computeSlot(Integer.toString(candidate)) != slot) {
-      candidate++;
+    return Integer.toString(RoutingIds.LEAST_NUMBERS[slot]);
+  }
+
+  /** For each slot, the least number whose digits hash to it. The first use computes them all. */
+  private static final class RoutingIds {
+    static final int[] LEAST_NUMBERS = new int[COUNT];
+
+    static {
+      Arrays.fill(LEAST_NUMBERS, -1);
+      for (int number = 0, foundCount = 0; foundCount < COUNT; number++) {
+        int slot = computeSlot(Integer.toString(number));
+        if (LEAST_NUMBERS[slot] < 0) {
+          LEAST_NUMBERS[slot] = number;
+          foundCount++;
+        }
+      }
     }
-    return Integer.toString(candidate);
   }
 }

@@ -8,6 +8,7 @@ import dev.mailrun.cli.client.ClusterCommand;
 import dev.mailrun.cli.client.CountCommand;
 import dev.mailrun.cli.client.DeadLettersCommand;
 import dev.mailrun.cli.client.DescribeCommand;
+import dev.mailrun.cli.client.EraseCommand;
 import dev.mailrun.cli.client.EventsCommand;
 import dev.mailrun.cli.client.HistoryCommand;
 import dev.mailrun.cli.client.KeyCommand;
@@ -77,6 +78,7 @@ public final class Main {
           new Subcommand("terminate", RunActionCommand.Terminate.class),
           new Subcommand("resume", RunActionCommand.Resume.class),
           new Subcommand("reset", ResetCommand.class),
+          new Subcommand("erase", EraseCommand.class),
           new Subcommand("timeouts", TimeoutsCommand.class),
           new Subcommand("versions", VersionsCommand.class),
           new Subcommand("list", ListCommand.class),

@@ -373,6 +373,11 @@ class OperatorInterfaceTest {
     contract.check(http.requestWithRetry("DELETE", "/v1/cluster/versions", ""), 200);
     contract.check(http.post("/v1/runs/api/resume", ""), 202);
     contract.check(http.post("/v1/runs/api/reset", "{\"dryRun\": true}"), 409);
+    contract.check(http.requestWithRetry("DELETE", "/v1/runs/api/data", "{\"closedAt\": 1}"), 409);
+    contract.check(
+        http.post(
+            "/v1/run-batches/erase", "{\"runs\": [{\"runId\": \"absent\", \"dryRun\": true}]}"),
+        200);
     for (String action :
         List.of("reset", "cancel", "terminate", "resume", "timeouts/hold", "timeouts/release")) {
       contract.check(

@@ -32,7 +32,9 @@ public enum ErrorCode {
   /** The key has neither a holder nor a subscriber. */
   KEY_NOT_FOUND,
   /** The run cannot be reset, or not without {@link ResetOptions#withForce}. See the message. */
-  RESET_REFUSED;
+  RESET_REFUSED,
+  /** The run is open, or has dead letters or pending deliveries. See the message. */
+  ERASE_REFUSED;
 
   /** Returns whether the cause is temporary, so that the same request may succeed later. */
   public boolean isRetryable() {

@@ -9,6 +9,7 @@ import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.EraseRun;
 import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
@@ -17,6 +18,7 @@ import dev.mailrun.protocol.SetTimeoutHold;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.sdk.internal.client.RequestSession;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -335,6 +337,26 @@ public final class MailrunClient implements AutoCloseable {
     return result.getResetPosition();
   }
 
+  /**
+   * Removes the input, payloads, history, result, messages and labels of a closed run. Its status
+   * and reference IDs stay. The bytes leave the disks within the cluster's erasure timeout.
+   *
+   * @throws RequestRefusedException with {@link ErrorCode#ERASE_REFUSED} while the run is open, or
+   *     has dead letters or pending deliveries
+   */
+  public void erase(String runId) {
+    executeAndRequireOk(createCommand(runId).setErase(EraseRun.getDefaultInstance()));
+  }
+
+  /**
+   * Does the same as {@link #erase(String)}, but is refused unless the run closed at {@code
+   * closedAt}.
+   */
+  public void erase(String runId, Instant closedAt) {
+    executeAndRequireOk(
+        createCommand(runId).setErase(EraseRun.newBuilder().setClosedAt(closedAt.toEpochMilli())));
+  }
+
   /** Returns the entries that a reset has discarded. {@link RunInfo#resets} has its number. */
   public Stream<HistoryItem> readDiscardedHistory(String runId, int resetNumber) {
     if (resetNumber < 1) {
@@ -390,6 +412,7 @@ public final class MailrunClient implements AutoCloseable {
    * Waits until a run closes, and returns its result.
    *
    * @throws RunFailedException if the run failed, or was cancelled or terminated
+   * @throws IllegalStateException if the run has completed and was erased
    * @throws TimeoutException if the run is still open after {@code timeout}
    */
   public <T> @Nullable T awaitResult(String runId, Class<T> type, Duration timeout)
@@ -403,6 +426,9 @@ public final class MailrunClient implements AutoCloseable {
     RunInfo run = reader.awaitClose(runId, timeout);
     if (run.state() != RunState.COMPLETED) {
       throw new RunFailedException(run);
+    }
+    if (run.erasedAt().isPresent()) {
+      throw new IllegalStateException("The result of run \"" + runId + "\" has been erased");
     }
     return run.result().isPresent() ? run.result().get().decode(type, codec) : null;
   }

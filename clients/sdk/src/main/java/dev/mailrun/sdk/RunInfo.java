@@ -21,6 +21,7 @@ import java.util.Optional;
  * @param headers those of the start. They are present whenever the input would be
  * @param resets the last resets, oldest first, for as long as their discarded entries are retained
  * @param limitWait the step that waits for a rate limit or concurrency limit
+ * @param erasedAt when {@link MailrunClient#erase} removed the data of the run
  */
 public record RunInfo(
     String runId,
@@ -44,7 +45,8 @@ public record RunInfo(
     boolean noWorker,
     Map<String, String> headers,
     List<ResetInfo> resets,
-    Optional<LimitWaitInfo> limitWait) {
+    Optional<LimitWaitInfo> limitWait,
+    Optional<Instant> erasedAt) {
 
   static RunInfo fromProto(RunDescription run) {
     return new RunInfo(
@@ -74,7 +76,8 @@ public record RunInfo(
         run.getNoWorker(),
         HeaderMaps.getHeaders(run.getInput()),
         run.getResetsList().stream().map(ResetInfo::fromProto).toList(),
-        run.hasPermitRequest() ? Optional.of(LimitWaitInfo.fromProto(run)) : Optional.empty());
+        run.hasPermitRequest() ? Optional.of(LimitWaitInfo.fromProto(run)) : Optional.empty(),
+        toOptionalInstant(run.getErasedAt()));
   }
 
   /** A start with headers and no input has an empty payload that only carries them. */

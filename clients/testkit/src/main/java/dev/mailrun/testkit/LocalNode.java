@@ -54,6 +54,12 @@ final class LocalNode implements RequestSession {
       deliverMessage(command.getRunId());
       result = partition.apply(command);
     }
+    while (command.hasErase() && result.getCode() == RESULT_CODE_QUEUED) {
+      if (partition.hasDelivery(command.getRunId())) {
+        deliverMessage(command.getRunId());
+      }
+      result = partition.apply(command);
+    }
     while (command.hasReset() && result.getCode() == RESULT_CODE_QUEUED) {
       deliverMessage(command.getRunId());
       partition.serveDueKeys();

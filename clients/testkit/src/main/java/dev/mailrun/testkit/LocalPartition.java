@@ -169,6 +169,10 @@ final class LocalPartition {
   }
 
   /** Returns the first message of an outbox that is not empty. */
+  boolean hasDelivery(String runId) {
+    return callPinned(runId, run -> engine.getNextDelivery(run) != null);
+  }
+
   Delivery getNextDelivery(String runId) {
     return callPinned(runId, run -> requireNonNull(engine.getNextDelivery(run)));
   }

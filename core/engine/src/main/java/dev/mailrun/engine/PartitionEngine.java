@@ -178,6 +178,11 @@ public final class PartitionEngine {
     return new BackupExporter(state.getContext(), state.getBuilds(), getSourceBuilds());
   }
 
+  /** Returns the log time of the first erasure in this partition or its ancestors, or 0. */
+  public long getFirstErasureTime() {
+    return state.getErasures().getFirstTime();
+  }
+
   public long getLogTime() {
     return state.getContext().now();
   }
@@ -423,6 +428,7 @@ public final class PartitionEngine {
     cache.drainWrites(batch);
     state.getChanges().drainWrites(batch);
     state.getArchive().drainWrites(batch);
+    state.getErasures().drainWrites(batch, slots);
     return state.createMetadata().build().toByteString();
   }
 

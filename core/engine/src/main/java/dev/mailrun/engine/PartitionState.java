@@ -8,6 +8,8 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandTarget;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
+import dev.mailrun.engine.erasure.ErasureLedger;
+import dev.mailrun.engine.erasure.Erasures;
 import dev.mailrun.engine.feed.ChangeLog;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.item.StoredMessages;
@@ -28,6 +30,7 @@ import dev.mailrun.engine.wait.TimerEntry;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.EraseLabels;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunRow;
@@ -47,6 +50,7 @@ final class PartitionState implements CommandTarget {
   private final Migration migration;
   private final ArchiveLedger archive;
   private final ChangeLog changes;
+  private final ErasureLedger erasures;
   private Restore restore;
   private BuildLedger builds;
   private LogContext context;
@@ -64,7 +68,8 @@ final class PartitionState implements CommandTarget {
       stored = stored.toBuilder().setPolicy(INITIAL_POLICY).build();
     }
     archive = new ArchiveLedger(slots, stored);
-    changes = new ChangeLog(slots, archive, stored);
+    changes = new ChangeLog(slots, archive, stored, cache.getStore());
+    erasures = new ErasureLedger(stored);
     builds = migration.openBuilds(stored);
     openParts(stored, migration.openClock(stored));
   }
@@ -153,6 +158,7 @@ final class PartitionState implements CommandTarget {
             .setPolicy(context.policy())
             .setStartedRunCount(startedRunCount)
             .setSweptEndSlot(sweptEndSlot)
+            .setFirstErasureTime(erasures.getFirstTime())
             .setHoldReleasedAt(context.holdReleasedAt());
     context.clock().writeTo(metadata);
     context.deliveries().writeTo(metadata);
@@ -189,6 +195,10 @@ final class PartitionState implements CommandTarget {
 
   ArchiveLedger getArchive() {
     return archive;
+  }
+
+  ErasureLedger getErasures() {
+    return erasures;
   }
 
   ChangeLog getChanges() {
@@ -228,6 +238,10 @@ final class PartitionState implements CommandTarget {
   public void storeRun(RunHandle handle, Run run) {
     context.clock().adjustIndexTimes(run.record);
     context.rules().onRunChanged(run, handle.getIndexEntries().getRows(Table.DEAD_LETTERS));
+    if (Erasures.isPending(run)) {
+      recordErasure();
+      Retention.finishErasureIfComplete(run);
+    }
     TimerEntry.updateSchedule(run, context);
     Outbox.updateSchedule(run, context.now());
     DeadLetters.updateFirstSequence(run, context);
@@ -249,6 +263,20 @@ final class PartitionState implements CommandTarget {
     if (context.rules().recordsChanges()) {
       changes.recordOperation(run, action, tokenName, context);
     }
+  }
+
+  @Override
+  public void recordErasure() {
+    erasures.recordErasure(context.now());
+  }
+
+  @Override
+  public long eraseLabels(EraseLabels request) {
+    if (!slots.contains(request.getLink().getSlot())) {
+      return request.getLink().getRowNumber();
+    }
+    recordErasure();
+    return changes.eraseLabels(request, context);
   }
 
   @Override

@@ -16,6 +16,7 @@ public final class Policies {
         .setHistoryRetentionMs(configured.getHistoryRetentionMs())
         .setRunQuotaBytes(configured.getRunQuotaBytes())
         .setKeyBufferTimeoutMs(configured.getKeyBufferTimeoutMs())
+        .setErasureTimeoutMs(configured.getErasureTimeoutMs())
         .build();
   }
 
@@ -31,6 +32,9 @@ public final class Policies {
         .setKeyBufferTimeoutMs(
             (map.getSettings().getRunRetentionMs() == 0 ? settings : map.getSettings())
                 .getKeyBufferTimeoutMs())
+        .setErasureTimeoutMs(
+            (map.getSettings().getRunRetentionMs() == 0 ? settings : map.getSettings())
+                .getErasureTimeoutMs())
         .setSettingsRevision(settings.getRevision())
         .setTimeoutsHeld(settings.getTimeoutsHeld())
         .setAwaitingRestore(settings.getAwaitingRestore())

@@ -23,6 +23,7 @@ import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostExecutors;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.StateMachine;
+import dev.mailrun.replication.group.DiskScrubber;
 import dev.mailrun.replication.host.DiskVerifier;
 import dev.mailrun.replication.host.ReplicaHost;
 import dev.mailrun.server.backup.BackupService;
@@ -88,6 +89,7 @@ public final class Node {
   private final BackupService backups;
   private PartitionPolicy policy;
   private @Nullable ReplicaHost replicaHost;
+  private @Nullable DiskScrubber scrubber;
   private long mapVersion;
   private long freeDiskBytes;
   private boolean warmingUp;
@@ -140,6 +142,12 @@ public final class Node {
             "mailrun.disk.late.marks",
             "Clients that knew a later state of this node after it had begun to serve",
             () -> replicaHost == null ? 0 : replicaHost.getDiskVerifier().getLateMarkCount());
+    context
+        .metrics()
+        .addGauge(
+            "mailrun.erasure.pending.seconds",
+            "The age of the oldest erasure whose bytes may still be on this node's disk",
+            () -> scrubber == null ? 0 : scrubber.getPendingMillis() / 1e3);
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
@@ -374,6 +382,11 @@ public final class Node {
     ReplicaHost host =
         ReplicaHost.open(nodeId, config.replication(), hostEnvironment, stateMachines);
     replicaHost = host;
+    scrubber =
+        host.enableScrubbing(
+            new NodeErasurePolicy(
+                () -> requireNonNull(member.getMap()).getSettings(),
+                environment.clocks().wallMillis()));
     host.setFitnessInputs(
         new NodeFitnessInputs(
             environment,
@@ -414,7 +427,7 @@ public final class Node {
         && !configured.equals(Policies.toInitialSettings(PartitionEngine.DEFAULT_POLICY))) {
       LoggerFactory.getLogger(Node.class)
           .warn(
-              "The cluster's settings override this node's run-retention, history-retention, run-quota and key-buffer-timeout; see 'mailrun cluster settings'");
+              "The cluster's settings override this node's run-retention, history-retention, run-quota, key-buffer-timeout and erasure-timeout; see 'mailrun cluster settings'");
     }
     policy = next;
   }

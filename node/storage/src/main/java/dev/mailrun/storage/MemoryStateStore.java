@@ -74,6 +74,16 @@ public final class MemoryStateStore implements StateStore {
   }
 
   @Override
+  public void beginScrub() {
+    flush();
+  }
+
+  @Override
+  public boolean isScrubbing() {
+    return false;
+  }
+
+  @Override
   public synchronized Snapshot openSnapshot() {
     return versions.getLast();
   }

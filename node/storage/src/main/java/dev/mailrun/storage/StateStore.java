@@ -59,6 +59,15 @@ public interface StateStore extends KeyValueReader, AutoCloseable {
   /** Starts to free the disk space of all flushed deletions in the background, at any cost. */
   default void reclaimSpace() {}
 
+  /**
+   * Starts a <i>scrub</i>, which removes from the files every byte of the rows that have been
+   * replaced or deleted so far. Each flush continues it. None may be in progress.
+   */
+  void beginScrub();
+
+  /** Returns whether the last scrub needs further flushes. It does not block. */
+  boolean isScrubbing();
+
   @Override
   void close();
 

@@ -78,12 +78,15 @@ enum Scenario {
   EVENT_DEADLINES(EventDeadlineScenario::run),
   CHILD_POLICIES(ChildPolicyScenario::run),
   RESETS(ResetScenario::run),
+  ERASURE(ErasureScenario::run, ErasureScenario::drawShape),
   LIMITS(LimitScenario::runWithFaults),
   LIMIT_QUEUE(LimitScenario::runQueue),
   RESTORE(RestoreScenario::run),
   BACKED_UP_MOVES(ContinuousBackupScenario.wrap(RandomScenarios::runReconfiguration)),
   BACKED_UP_KEYS(
       ContinuousBackupScenario.wrap(KeyScenarios::runWithFaults), KeyScenarios::drawShape),
+  BACKED_UP_ERASURE(
+      ContinuousBackupScenario.wrap(ErasureScenario::run), ErasureScenario::drawShape),
   BACKED_UP_RESETS(ContinuousBackupScenario.wrap(ResetScenario::run)),
   BACKED_UP_LABELS(ContinuousBackupScenario.wrap(LabelScenario::run)),
   BACKED_UP_REPLIES(ContinuousBackupScenario.wrap(ReplyScenario::run), ReplyScenario::drawShape),
@@ -143,7 +146,7 @@ enum Scenario {
                       scenario ->
                           !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
-                  .filter(scenario -> scenario != RESETS)
+                  .filter(scenario -> scenario != RESETS && scenario != ERASURE)
                   .filter(scenario -> !EnumSet.range(FEED_MOVES, FEED_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != ZONE_RETURN && scenario != ZONE_OVERLOAD)
                   .filter(

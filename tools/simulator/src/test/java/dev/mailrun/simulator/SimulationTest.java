@@ -44,6 +44,7 @@ class SimulationTest {
     runSeeds(_ -> Scenario.EVENT_DEADLINES, 12);
     runSeeds(_ -> Scenario.CHILD_POLICIES, 12);
     runSeeds(_ -> Scenario.RESETS, 32);
+    runSeeds(_ -> Scenario.ERASURE, 16);
     runSeeds(_ -> Scenario.LIMITS, 12);
     runSeeds(_ -> Scenario.LIMIT_QUEUE, 6);
     runSeeds(_ -> Scenario.PREFIXES, 4);

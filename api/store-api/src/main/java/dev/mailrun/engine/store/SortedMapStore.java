@@ -22,7 +22,7 @@ public final class SortedMapStore implements KeyValueReader {
       } else if (value == null
           || (ArchiveRows.isArchiveTable(mutation.table()) && ArchiveRows.isTombstone(value))) {
         getEntries(mutation.table()).remove(mutation.key());
-      } else {
+      } else if (mutation.table() != Table.ERASURES) {
         getEntries(mutation.table()).put(mutation.key(), value);
       }
     }

@@ -40,6 +40,8 @@ public enum Table {
   ARCHIVED_LABELS(27),
   /** Has no rows. Each put is an {@link ArchiveExpiry}. */
   ARCHIVE_EXPIRY(28),
+  /** Has no rows. Each put is an {@link ErasureMark}. */
+  ERASURES(26),
   /** The keys that each checkpoint changed, for backups. Each replica trims its own rows. */
   BACKUP_CHANGES(29),
   /** The applied position and configuration of each local replica. It is never in a snapshot. */

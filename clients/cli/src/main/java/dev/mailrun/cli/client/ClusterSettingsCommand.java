@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /** {@code mailrun cluster settings}. */
 @Command(
     name = "settings",
-    description = "Show or change the retention periods, the quota and the key buffer timeout.")
+    description = "Show or change the retention periods, the quota and the timeouts.")
 final class ClusterSettingsCommand extends ClientCommand {
   static final ApiRequest CHANGE = ApiRequest.of("POST", "v1", "cluster", "settings");
 
@@ -25,6 +25,14 @@ final class ClusterSettingsCommand extends ClientCommand {
       description = "When an event that was buffered at a key becomes a dead letter.")
   void setKeyBufferTimeout(Duration timeout) {
     options.values.put("keyBufferTimeoutMs", timeout.toMillis());
+  }
+
+  @Option(
+      names = "--erasure-timeout",
+      paramLabel = "DURATION",
+      description = "The time within which erased data leaves the disks.")
+  void setErasureTimeout(Duration timeout) {
+    options.values.put("erasureTimeoutMs", timeout.toMillis());
   }
 
   @Override
@@ -48,6 +56,9 @@ final class ClusterSettingsCommand extends ClientCommand {
         .add(
             "Key buffer timeout",
             row -> row.has("keyBufferTimeoutMs") ? formatMillis(row.get("keyBufferTimeoutMs")) : "")
+        .add(
+            "Erasure timeout",
+            row -> row.has("erasureTimeoutMs") ? formatMillis(row.get("erasureTimeoutMs")) : "")
         .printRecord(output, settings);
   }
 

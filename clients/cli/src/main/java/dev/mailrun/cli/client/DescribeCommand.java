@@ -40,6 +40,7 @@ public final class DescribeCommand extends ClientCommand {
         .add("Labels", DescribeCommand::formatLabels)
         .addTime("Started", "startedAt")
         .addTime("Closed", "closedAt")
+        .addTime("Erased", "erasedAt")
         .add("Open wait", run -> run.hasNonNull("openWait") ? formatWait(run.get("openWait")) : "")
         .add("Retrying", DescribeCommand::formatRetryingStep)
         .add("Permit", DescribeCommand::formatPermitRequest)

@@ -46,7 +46,6 @@ public final class ResetCommand extends RunActionCommand {
     return true;
   }
 
-  /** The preconditions keep a retry from resetting a later failure, or a later run. */
   @Override
   ObjectNode createBody(JsonNode listedRun) {
     ObjectNode body =
@@ -56,12 +55,7 @@ public final class ResetCommand extends RunActionCommand {
             .put("holdTimeouts", holdTimeouts)
             .put("newIdempotencyKeys", newIdempotencyKeys)
             .put("dryRun", isDryRun());
-    for (String field : List.of("instanceId", "closedAt")) {
-      if (listedRun.hasNonNull(field)) {
-        body.set(field, listedRun.get(field));
-      }
-    }
-    return body;
+    return addPreconditions(body, listedRun);
   }
 
   @Override

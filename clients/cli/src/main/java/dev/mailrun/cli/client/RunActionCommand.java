@@ -118,6 +118,16 @@ public abstract class RunActionCommand extends ClientCommand {
     return ApiClient.createObject();
   }
 
+  /** The preconditions keep a retry from changing a run that has closed again, or a later run. */
+  static ObjectNode addPreconditions(ObjectNode body, JsonNode listedRun) {
+    for (String field : List.of("instanceId", "closedAt")) {
+      if (listedRun.hasNonNull(field)) {
+        body.set(field, listedRun.get(field));
+      }
+    }
+    return body;
+  }
+
   /** Returns whether the route takes {@code dryRun}. Otherwise a dry run only counts the runs. */
   boolean checksDryRun() {
     return false;

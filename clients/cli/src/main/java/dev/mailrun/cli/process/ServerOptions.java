@@ -82,6 +82,12 @@ final class ServerOptions {
   private @Nullable Duration keyBufferTimeout;
 
   @Option(
+      names = "--erasure-timeout",
+      paramLabel = "DURATION",
+      description = "The time within which erased data leaves the disks. Default: 24h.")
+  private @Nullable Duration erasureTimeout;
+
+  @Option(
       names = "--node-timeout",
       paramLabel = "DURATION",
       description = "How long a node may be silent before it counts as dead.")
@@ -160,6 +166,9 @@ final class ServerOptions {
       throw new IllegalArgumentException(
           "--run-retention, --history-retention and --run-quota must be positive");
     }
+    if (erasureTimeout != null && erasureTimeout.toMillis() == 0) {
+      throw new IllegalArgumentException("--erasure-timeout must be at least 1 ms");
+    }
     if (keyBufferTimeout != null && keyBufferTimeout.toMillis() == 0) {
       throw new IllegalArgumentException("--key-buffer-timeout must be at least 1 ms");
     }
@@ -182,6 +191,7 @@ final class ServerOptions {
             .setHistoryRetentionMs(Math.min(historyRetention.toMillis(), runRetention.toMillis()))
             .setRunQuotaBytes(runQuotaBytes)
             .setKeyBufferTimeoutMs(keyBufferTimeout == null ? 0 : keyBufferTimeout.toMillis())
+            .setErasureTimeoutMs(erasureTimeout == null ? 0 : erasureTimeout.toMillis())
             .build(),
         ReplicationSettings.DEFAULT.withDiskVerification(parseDiskVerification()),
         new NodeConfig.Resources(runCacheBytes, minFreeDiskBytes, maxLinger));

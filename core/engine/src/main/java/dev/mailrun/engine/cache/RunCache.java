@@ -119,6 +119,10 @@ public final class RunCache {
     runHorizon = time;
   }
 
+  public KeyValueReader getStore() {
+    return store;
+  }
+
   long getRunHorizon() {
     return runHorizon;
   }

@@ -4,6 +4,7 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.EraseLabels;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.StartRun;
 
@@ -27,6 +28,15 @@ public interface CommandTarget {
 
   /** Adds an operator's {@code action} to the change feed, before the changed run is stored. */
   void recordOperation(Run run, String action, String tokenName);
+
+  /** Makes every replica scrub its disk of the rows that have been replaced or deleted so far. */
+  void recordErasure();
+
+  /**
+   * Removes a run's labels from a bounded number of rows of the change feed. Returns the row number
+   * at which to continue, which is that of {@code request} if another partition has the rows, or 0.
+   */
+  long eraseLabels(EraseLabels request);
 
   /** Moves a run for which that is due to the archive. It may read the run's items. */
   void archiveRun(RunHandle handle, Run run);

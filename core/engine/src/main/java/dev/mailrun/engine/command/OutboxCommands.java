@@ -17,6 +17,7 @@ public final class OutboxCommands {
         || send.hasTargetGeneration()
         || !send.getEarlierReferenceId().isEmpty()
         || command.hasClaimKey()
+        || command.hasEraseLabels()
         || command.hasDeliverKeyEvents()
         || isOutboxStart(send.getStart())
         || isOutboxStart(command.getStart())

@@ -22,6 +22,10 @@ public abstract class RunCommandHandler implements CommandHandler {
     if (run.isKey() && !appliesToKeys()) {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
+    if (run.record.hasErasure()) {
+      // The log now has this command, which may repeat what was erased.
+      partition.recordErasure();
+    }
     LogContext context = partition.getContext();
     if (run.isArchived()) {
       ArchivedRun archived = ArchivedRun.open(run, context);

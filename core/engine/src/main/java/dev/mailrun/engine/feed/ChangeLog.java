@@ -1,5 +1,7 @@
 package dev.mailrun.engine.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.archive.ArchiveLedger;
 import dev.mailrun.engine.context.LogContext;
@@ -7,22 +9,24 @@ import dev.mailrun.engine.format.FeedRow;
 import dev.mailrun.engine.format.FeedState;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.index.IndexEntries;
+import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.ArchiveRows;
-import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Change;
 import dev.mailrun.protocol.ChangeRange;
 import dev.mailrun.protocol.ChangeType;
 import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.EraseLabels;
 import dev.mailrun.protocol.FeedAncestor;
+import dev.mailrun.protocol.FeedLink;
 import dev.mailrun.protocol.FeedPosition;
 import dev.mailrun.protocol.FeedStatus;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.feed.FeedPositions;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Appends the changes of a partition to rows of the archive, which expire with the histories.
@@ -36,6 +40,9 @@ public final class ChangeLog {
 
   private static final int ROW_BYTES = 4 << 10;
 
+  /** Each row costs the command up to two reads of the store. */
+  private static final int MAX_ERASED_ROWS = 4;
+
   /** A row expires with its last change, so it keeps its first one for at most this much longer. */
   private static final long MAX_ROW_SPAN_MILLIS = 1_000;
 
@@ -46,12 +53,11 @@ public final class ChangeLog {
   private final ArchiveLedger archive;
   private final FeedState.Builder state;
 
-  /** The full rows that the store may lack. The first {@link #drainedCount} are in a checkpoint. */
-  private final List<WriteBatch.Mutation> unstoredRows = new ArrayList<>();
+  private final FeedRows rows;
 
-  private int drainedCount;
-
-  public ChangeLog(SlotRange slots, ArchiveLedger archive, PartitionMetadata stored) {
+  public ChangeLog(
+      SlotRange slots, ArchiveLedger archive, PartitionMetadata stored, KeyValueReader store) {
+    rows = new FeedRows(store);
     this.slots = slots;
     this.archive = archive;
     state = stored.getFeed().toBuilder();
@@ -96,20 +102,21 @@ public final class ChangeLog {
     RunStatus status = run.getStatus();
     if (status != previous.getStatus() && run.isVisible()) {
       if (previous.getStatus() == RunStatus.RUN_STATUS_UNSPECIFIED) {
-        appendChange(describeRun(ChangeType.CHANGE_TYPE_STARTED, run), context);
+        appendChange(run, describeRun(ChangeType.CHANGE_TYPE_STARTED, run), context);
       }
       if (previous.isClosed()) {
         appendOperation(run, RESET_ACTION, run.record.getResetOrBuilder().getTokenName(), context);
       } else if (run.isClosed()) {
-        appendChange(describeRun(ChangeType.CHANGE_TYPE_CLOSED, run), context);
+        appendChange(run, describeRun(ChangeType.CHANGE_TYPE_CLOSED, run), context);
       } else if (status == RunStatus.RUN_STATUS_PARKED) {
-        appendChange(describeRun(ChangeType.CHANGE_TYPE_PARKED, run), context);
+        appendChange(run, describeRun(ChangeType.CHANGE_TYPE_PARKED, run), context);
       }
     }
     long addedCount = run.record.getDeadLetterCount() - run.storedDeadLetterCount;
     run.storedDeadLetterCount = run.record.getDeadLetterCount();
     if (addedCount > 0) {
       appendChange(
+          run,
           describeRun(ChangeType.CHANGE_TYPE_DEAD_LETTER, run).setDeadLetterCount(addedCount),
           context);
     }
@@ -124,6 +131,7 @@ public final class ChangeLog {
 
   private void appendOperation(Run run, String action, String tokenName, LogContext context) {
     appendChange(
+        run,
         describeRun(ChangeType.CHANGE_TYPE_OPERATION, run)
             .setAction(action)
             .setTokenName(tokenName),
@@ -143,11 +151,14 @@ public final class ChangeLog {
         : change.addAllLabels(run.record.getLabelsList());
   }
 
-  private void appendChange(Change.Builder change, LogContext context) {
+  private void appendChange(Run run, Change.Builder change, LogContext context) {
     long feedTime = getFeedTime(context);
     long rowTime = ArchiveLedger.computeRowTime(context.now(), context.clock());
     if (state.getOpenRow().isEmpty()) {
-      state.setOpenRowStartTime(feedTime);
+      state.setOpenRowStartTime(feedTime).clearOpenRowNumber();
+    }
+    if (change.getLabelsCount() > 0) {
+      change.setPreviousRowNumber(linkOpenRow(run));
     }
     change.setFeedTime(feedTime).setSequence(state.getNextSequence());
     ByteString encoded = FeedRow.newBuilder().addChanges(change).build().toByteString();
@@ -166,10 +177,89 @@ public final class ChangeLog {
     byte[] key =
         FeedScan.encodeRowKey(
             slots.firstSlot(), state.getLastChangeTime(), state.getNextSequence() - 1);
-    byte[] value =
-        ArchiveRows.encodeValue(state.getOpenRowTime(), state.getOpenRow().toByteArray());
-    unstoredRows.add(new WriteBatch.Mutation(Table.ARCHIVED_CHANGES, key, value));
+    rows.putRow(key, state.getOpenRowTime(), state.getOpenRow());
+    if (state.getOpenRowNumber() != 0) {
+      FeedRow pointer = FeedRow.newBuilder().setRowKey(ByteString.copyFrom(key)).build();
+      rows.putRow(
+          encodePointerKey(state.getOpenRowNumber()),
+          state.getOpenRowTime(),
+          pointer.toByteString());
+    }
     state.clearOpenRow();
+  }
+
+  /** The key of a row is unknown until it is sealed, so links have its number. */
+  private byte[] encodePointerKey(long rowNumber) {
+    return FeedScan.encodeRowKey(slots.firstSlot(), 0, rowNumber);
+  }
+
+  /** Links {@code run} to the open row. Returns its previous row number under this slot, or 0. */
+  private long linkOpenRow(Run run) {
+    if (state.getOpenRowNumber() == 0) {
+      state.setOpenRowNumber(state.getNextSequence() + 1);
+    }
+    int lastIndex = run.record.getFeedLinksCount() - 1;
+    FeedLink.Builder link =
+        lastIndex >= 0 && run.record.getFeedLinks(lastIndex).getSlot() == slots.firstSlot()
+            ? run.record.getFeedLinksBuilder(lastIndex)
+            : run.record.addFeedLinksBuilder().setSlot(slots.firstSlot());
+    long previousNumber = link.getRowNumber();
+    link.setRowNumber(state.getOpenRowNumber());
+    return previousNumber;
+  }
+
+  /**
+   * Follows a link of this partition through a few rows, and removes the run's labels from them.
+   * Returns the next row number, or 0.
+   */
+  public long eraseLabels(EraseLabels request, LogContext context) {
+    // A link from before a restore can have any slot.
+    long rowNumber =
+        request.getLink().getSlot() == slots.firstSlot() ? request.getLink().getRowNumber() : 0;
+    for (int count = 0; count < MAX_ERASED_ROWS && rowNumber != 0; count++) {
+      rowNumber = eraseRow(request, rowNumber, context.horizons().historyTime());
+    }
+    return rowNumber;
+  }
+
+  private long eraseRow(EraseLabels request, long rowNumber, long horizon) {
+    if (!state.getOpenRow().isEmpty() && rowNumber == state.getOpenRowNumber()) {
+      return eraseChanges(request, rowNumber, state.getOpenRow(), state::setOpenRow);
+    }
+    byte[] pointer = rows.findValue(encodePointerKey(rowNumber), horizon);
+    if (pointer == null) {
+      return 0;
+    }
+    byte[] key =
+        StoredMessages.parse(FeedRow.parser(), FeedRows.getBody(pointer)).getRowKey().toByteArray();
+    byte[] value = requireNonNull(rows.findValue(key, horizon), "A row expires with its pointer");
+    return eraseChanges(
+        request,
+        rowNumber,
+        FeedRows.getBody(value),
+        body -> rows.putRow(key, ArchiveRows.getTime(value), body));
+  }
+
+  /**
+   * Returns the number of the run's row before {@code rowNumber}, or 0. The links stay, for a
+   * retry.
+   */
+  private static long eraseChanges(
+      EraseLabels request, long rowNumber, ByteString body, Consumer<ByteString> replaceBody) {
+    FeedRow.Builder row = StoredMessages.parse(FeedRow.parser(), body).toBuilder();
+    long previousNumber = 0;
+    for (int index = 0; index < row.getChangesCount(); index++) {
+      Change change = row.getChanges(index);
+      if (change.getInstanceId() == request.getInstanceId()
+          && change.getRunId().equals(request.getRunId())) {
+        row.setChanges(index, change.toBuilder().clearLabels());
+        if (change.getPreviousRowNumber() < rowNumber) {
+          previousNumber = Math.max(previousNumber, change.getPreviousRowNumber());
+        }
+      }
+    }
+    replaceBody.accept(row.build().toByteString());
+    return previousNumber;
   }
 
   private static long getFeedTime(LogContext context) {
@@ -202,22 +292,20 @@ public final class ChangeLog {
 
   /** Prepares a read of the present changes in {@code range}, which needs no checkpoint. */
   public FeedScan createScan(ChangeRange range, LogContext context) {
-    return new FeedScan(range, getEnd(context), List.copyOf(unstoredRows), state.getOpenRow());
+    return new FeedScan(range, getEnd(context), rows.copyUnstoredRows(), state.getOpenRow());
   }
 
   /** Adds the rows since the last call. They must precede the archive's expiry. */
   public void drainWrites(WriteBatch batch) {
-    unstoredRows.subList(drainedCount, unstoredRows.size()).forEach(batch::add);
-    drainedCount = unstoredRows.size();
+    rows.drainWrites(batch);
   }
 
   public void onWritesStored() {
-    unstoredRows.subList(0, drainedCount).clear();
-    drainedCount = 0;
+    rows.onWritesStored();
   }
 
   public long getDirtyBytes() {
-    return (long) (unstoredRows.size() - drainedCount) * ROW_BYTES;
+    return rows.getDirtyBytes();
   }
 
   public void writeTo(PartitionMetadata.Builder metadata) {

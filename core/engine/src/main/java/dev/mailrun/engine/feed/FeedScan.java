@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.FeedRow;
 import dev.mailrun.engine.item.StoredMessages;
-import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -18,8 +17,7 @@ import dev.mailrun.protocol.Prefixes;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.feed.FeedPositions;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.List;
+import java.util.NavigableMap;
 
 /** One read of a partition's changes. It runs once, on any thread, and does bounded work. */
 public final class FeedScan {
@@ -29,7 +27,7 @@ public final class FeedScan {
   private final ChangeRange range;
   private final int slot;
   private final long timeEpoch;
-  private final List<WriteBatch.Mutation> unstoredRows;
+  private final NavigableMap<byte[], WriteBatch.Mutation> unstoredRows;
   private final ByteString openRow;
   private final ChangeSlice.Builder slice = ChangeSlice.newBuilder();
   private long nextSequence;
@@ -39,7 +37,7 @@ public final class FeedScan {
   FeedScan(
       ChangeRange range,
       FeedPosition end,
-      List<WriteBatch.Mutation> unstoredRows,
+      NavigableMap<byte[], WriteBatch.Mutation> unstoredRows,
       ByteString openRow) {
     this.range = range;
     this.slot = end.getSlot();
@@ -72,24 +70,21 @@ public final class FeedScan {
         store.openCursorAfter(
             Table.ARCHIVED_CHANGES, Slots.encodeKeyPrefix(slot + 1), omittedTime)) {
       for (boolean found = rows.seek(startKey); found; found = rows.next()) {
-        if (!addRow(getBody(rows.getValue()))) {
+        // An erasure may have replaced the row.
+        WriteBatch.Mutation newer = unstoredRows.get(rows.getKey());
+        if (!addRow(
+            FeedRows.getBody(newer == null ? rows.getValue() : requireNonNull(newer.value())))) {
           return slice;
         }
       }
     }
-    for (WriteBatch.Mutation row : unstoredRows) {
-      if (Arrays.compareUnsigned(row.key(), startKey) >= 0
-          && !addRow(getBody(requireNonNull(row.value())))) {
+    for (WriteBatch.Mutation row : unstoredRows.tailMap(startKey).values()) {
+      if (!addRow(FeedRows.getBody(requireNonNull(row.value())))) {
         return slice;
       }
     }
     addRow(openRow);
     return slice;
-  }
-
-  private static ByteString getBody(byte[] value) {
-    return ByteString.copyFrom(
-        value, ArchiveRows.HEADER_BYTES, value.length - ArchiveRows.HEADER_BYTES);
   }
 
   /** Returns false once the slice is complete. */

@@ -7,8 +7,6 @@ import dev.mailrun.engine.format.StoredPayload;
 import dev.mailrun.protocol.ByteStrings;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.Payload;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -239,13 +237,7 @@ public final class PayloadStore {
   }
 
   private static ByteString computeSha256Prefix(ByteString data) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(ByteStrings.viewBytes(data));
-      return ByteString.copyFrom(digest.digest(), 0, DIGEST_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("The JDK lacks SHA-256", e);
-    }
+    return ByteString.copyFrom(ByteStrings.computeSha256(data), 0, DIGEST_BYTES);
   }
 
   /** Joins two CRCs with different polynomials, both of which the JVM computes in hardware. */

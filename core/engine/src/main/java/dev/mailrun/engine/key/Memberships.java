@@ -189,11 +189,12 @@ public final class Memberships {
     long sequence = Math.min(handover.getAfterSequence(), eventCount);
     long lastSequence = Math.min(sequence + Limits.MAX_OUTCOME_EVENTS, eventCount);
     int sizeBytes = 0;
+    String keyHash = run.record.hasErasure() ? Keys.hashKey(key, run.record.getInstanceId()) : key;
     while (sequence < lastSequence && sizeBytes < MAX_HANDOVER_BYTES) {
       sequence++;
       Keys.Reference reference =
           Keys.parseReference(run.mailbox.getEvent(sequence).getReferenceId());
-      if (reference.key().equals(key)) {
+      if (reference.key().equals(key) || reference.key().equals(keyHash)) {
         MailboxEvent event =
             MailboxEvent.newBuilder()
                 .setSequence(sequence)

@@ -23,6 +23,9 @@ public final class StartConflicts {
   }
 
   static Match compareStart(Run run, StartRun start) {
+    if (run.record.hasErasure()) {
+      return Match.UNKNOWN;
+    }
     return start.getWorkflow().equals(run.record.getWorkflow())
         ? compareFirstInput(run, start.getInput().getData())
         : Match.DIFFERENT;

@@ -12,6 +12,7 @@ import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.SealLimits;
 import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.protocol.Keys;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -97,17 +98,39 @@ public final class EventList {
 
   /** Returns the sequence of the event with {@code referenceId}, or 0. */
   long findSequence(String referenceId) {
+    long sequence = findSequence(referenceId, referenceId);
+    return sequence == 0 && record.hasErasure()
+        ? findSequence(referenceId, Keys.eraseKey(referenceId, record.getInstanceId()))
+        : sequence;
+  }
+
+  /** Moves the REFERENCE key of an event, if it has one. Its fingerprint stays as it is. */
+  public void renameReference(String referenceId, String storedId) {
+    ByteString number =
+        storedId.equals(referenceId) || !hasReferenceKeys()
+            ? null
+            : items.find(RunItems.Kind.REFERENCE, referenceId);
+    if (number != null) {
+      items.delete(RunItems.Kind.REFERENCE, referenceId);
+      items.put(RunItems.Kind.REFERENCE, storedId, number.toByteArray());
+    }
+  }
+
+  /**
+   * Finds the event that has the fingerprint of {@code referenceId}, and is stored as {@code
+   * storedId}.
+   */
+  private long findSequence(String referenceId, String storedId) {
     if (size() == 0) {
       return 0;
     }
-    ByteString prefix = StoredEvent.newBuilder().setReferenceId(referenceId).build().toByteString();
+    ByteString prefix = StoredEvent.newBuilder().setReferenceId(storedId).build().toByteString();
     for (int index = 0; index < unpaged.list.getInlineCount(); index++) {
       if (hasPrefix(unpaged.list.get(index), prefix)) {
         return unpaged.toSequence(index);
       }
     }
-    ByteString number =
-        hasReferenceKeys() ? items.find(RunItems.Kind.REFERENCE, referenceId) : null;
+    ByteString number = hasReferenceKeys() ? items.find(RunItems.Kind.REFERENCE, storedId) : null;
     if (number != null) {
       return number.asReadOnlyByteBuffer().getLong();
     }

@@ -333,7 +333,7 @@ public final class Mailbox {
             .setSequence(sequence)
             .setName(event.getName())
             .setReferenceId(reference.referenceId())
-            .setKey(reference.key())
+            .setKey(record.hasErasure() ? "" : reference.key())
             .setAcceptedAt(event.getAcceptedAt());
     if (includePayload && !event.getPayload().getPurged()) {
       mailboxEvent.setPayload(loadPayload(sequence, event.getPayload()));

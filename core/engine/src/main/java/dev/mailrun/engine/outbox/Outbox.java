@@ -12,6 +12,7 @@ import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.Resends;
 import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.erasure.Erasures;
 import dev.mailrun.engine.format.Addressee;
 import dev.mailrun.engine.format.Forwarding;
 import dev.mailrun.engine.format.PendingResend;
@@ -27,12 +28,14 @@ import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CompleteDelivery;
+import dev.mailrun.protocol.EraseLabels;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SendEventEntry;
+import dev.mailrun.protocol.Slots;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +54,8 @@ public final class Outbox {
   public static boolean hasMessage(Run run) {
     return hasDerivedMessage(run)
         || run.record.getPendingResendsCount() > 0
-        || ChildStops.hasBatch(run);
+        || ChildStops.hasBatch(run)
+        || Erasures.hasLabelsInFeed(run);
   }
 
   private static boolean hasDerivedMessage(Run run) {
@@ -83,6 +87,15 @@ public final class Outbox {
   public static @Nullable Delivery getNextDelivery(Run run, LogContext context) {
     if (!hasMessage(run)) {
       return null;
+    }
+    if (Erasures.hasLabelsInFeed(run)) {
+      EraseLabels request = Erasures.createLabelRequest(run);
+      Command erase =
+          Command.newBuilder()
+              .setRunId(Slots.findRunId(request.getLink().getSlot()))
+              .setEraseLabels(request)
+              .build();
+      return new Delivery(run.record.getInstanceId(), getDeliveryId(run), erase);
     }
     if (ChildStops.hasBatch(run)) {
       return new Delivery(
@@ -131,6 +144,15 @@ public final class Outbox {
     if (deliveryId == ChildStops.getDeliveryId(run)
         && completion.getInstanceId() == record.getInstanceId()) {
       ChildStops.recordAnswers(run, completion.getChildAnswersList());
+      return RunResults.OK;
+    }
+    if (Erasures.hasLabelsInFeed(run)
+        && deliveryId == getDeliveryId(run)
+        && completion.getInstanceId() == record.getInstanceId()) {
+      if (completion.getResult().getCode() == RESULT_CODE_OK) {
+        Erasures.recordRemainingRow(run, completion.getResult().getRemainingRowNumber());
+      }
+      record.setCompletedDeliveryCount(deliveryId);
       return RunResults.OK;
     }
     boolean isResend =

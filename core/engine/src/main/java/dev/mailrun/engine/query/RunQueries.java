@@ -72,7 +72,8 @@ final class RunQueries {
                     : record.getUnreadCount())
             .setDeadLetterCount(record.getDeadLetterCount())
             .setParentRunId(record.getParentRunId())
-            .setHistoryPurged(record.getHistoryPurged());
+            .setHistoryPurged(record.getHistoryPurged())
+            .setErasedAt(record.getErasureOrBuilder().getErasedAt());
     if (record.getLabelsCount() > 0) {
       description.addAllLabels(record.getLabelsList());
     }

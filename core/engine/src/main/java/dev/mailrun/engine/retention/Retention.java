@@ -7,6 +7,7 @@ import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.erasure.Erasures;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.lifecycle.StartConflicts;
@@ -150,6 +151,10 @@ public final class Retention {
         || Replies.hasUnpurgedReplies(run)) {
       return false;
     }
+    if (Erasures.isPending(run)) {
+      Erasures.eraseEvents(run, MAX_ITEMS_PER_STAGE);
+      return false;
+    }
     if (!record.getDeleting() && !isExpired.getAsBoolean()) {
       purgePayloads(run);
       return false;
@@ -157,8 +162,9 @@ public final class Retention {
     return deleteItems(run, context);
   }
 
-  private static boolean hasUnfinishedWork(Run run) {
-    return Resets.isPendingResetDecided(run)
+  static boolean hasUnfinishedWork(Run run) {
+    return Erasures.hasUnerasedEvents(run)
+        || Resets.isPendingResetDecided(run)
         || run.history.hasDiscarded()
         || Sealer.hasDueItems(run)
         || run.record.getDeleting()
@@ -179,12 +185,7 @@ public final class Retention {
     PartitionPolicy policy = context.policy();
     long closedAt = context.clock().getRetentionStartTime(run.record.getClosedAt());
     RunRecord.Builder record = run.record;
-    if (!run.isClosed()
-        || run.hasPendingReset()
-        || record.hasReadSearch()
-        || Outbox.hasMessage(run)
-        || ChildStops.isRefillDue(run)
-        || UnreadEvents.isSearchingForForward(run)) {
+    if (!run.isClosed() || hasPendingDeliveries(run) || Erasures.isPending(run)) {
       return Long.MAX_VALUE;
     }
     if (!ofWholeRun) {
@@ -194,6 +195,22 @@ public final class Retention {
     return record.getDeadLetterCount() > 0
         ? Long.MAX_VALUE
         : computeRunExpiryTime(run, closedAt, record.getAcknowledgedAt(), policy);
+  }
+
+  /** Returns whether a closed run has messages for others, or may yet find some. */
+  static boolean hasPendingDeliveries(Run run) {
+    return run.hasPendingReset()
+        || run.record.hasReadSearch()
+        || Outbox.hasMessage(run)
+        || ChildStops.isRefillDue(run)
+        || UnreadEvents.isSearchingForForward(run);
+  }
+
+  /** Ends the pending erasure of {@code run} if nothing remains to be erased. */
+  public static void finishErasureIfComplete(Run run) {
+    if (!hasUnfinishedWork(run) && !Erasures.hasLabelsInFeed(run)) {
+      run.record.getErasureBuilder().clearIsPending().clearErasedSequence();
+    }
   }
 
   private static long computeRunExpiryTime(

@@ -145,6 +145,9 @@ public final class Sends {
   }
 
   private static Match compareEvent(Run run, SendEvent send, long sequence) {
+    if (run.record.hasErasure()) {
+      return Match.UNKNOWN;
+    }
     StoredEvent original = run.mailbox.getEvent(sequence);
     return original.getName().equals(send.getName())
         ? run.mailbox.comparePayload(sequence, original, send.getPayload().getData())

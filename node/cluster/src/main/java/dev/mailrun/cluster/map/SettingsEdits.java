@@ -69,6 +69,7 @@ public final class SettingsEdits {
         .setHistoryRetentionMs(original.getHistoryRetentionMs())
         .setRunQuotaBytes(original.getRunQuotaBytes())
         .setKeyBufferTimeoutMs(original.getKeyBufferTimeoutMs())
+        .setErasureTimeoutMs(original.getErasureTimeoutMs())
         .setRevision(fork.getRevision() + missedChangeCount)
         .build();
   }
@@ -96,6 +97,7 @@ public final class SettingsEdits {
             .setHistoryRetentionMs(findMaximum(map, ClusterSettings::getHistoryRetentionMs))
             .setRunQuotaBytes(findMaximum(map, ClusterSettings::getRunQuotaBytes))
             .setKeyBufferTimeoutMs(findMaximum(map, ClusterSettings::getKeyBufferTimeoutMs))
+            .setErasureTimeoutMs(findMaximum(map, ClusterSettings::getErasureTimeoutMs))
             .build();
     return isInitialized(initial) ? changeSettings(map, initial) : map;
   }
@@ -123,6 +125,9 @@ public final class SettingsEdits {
    * The map then takes a higher revision, and keeps the partition's hold.
    *
    * <p>A restore begins on all partitions before any loads, so the cluster then stops awaiting it.
+   *
+   * <p>The first erasure concerns all nodes, since each may have bytes of a partition that has
+   * left.
    */
   public static ClusterMap applyReports(ClusterMap map, Collection<GroupReport> groups) {
     ClusterSettings settings = map.getSettings();
@@ -130,8 +135,10 @@ public final class SettingsEdits {
     boolean held = settings.getTimeoutsHeld();
     boolean awaitingRestore = settings.getAwaitingRestore();
     boolean isLoading = false;
+    long firstErasureTime = settings.getFirstErasureTime();
     for (GroupReport group : groups) {
       SettingsReport report = group.getSettings();
+      firstErasureTime = firstErasureTime == 0 ? report.getFirstErasureTime() : firstErasureTime;
       boolean isAhead = report.getRevision() > settings.getRevision();
       awaitingRestore &= !report.getLoadingBackup() && (!isAhead || report.getAwaitingRestore());
       if (report.getRevision() >= settings.getRevision()) {
@@ -140,7 +147,7 @@ public final class SettingsEdits {
         isLoading |= report.getLoadingBackup();
       }
     }
-    ClusterSettings.Builder changed = settings.toBuilder();
+    ClusterSettings.Builder changed = settings.toBuilder().setFirstErasureTime(firstErasureTime);
     if (isLoading && map.getStateMachineVersion() >= RESTORED_STATE_MACHINE_VERSION) {
       changed.setRestored(true);
     }
@@ -148,6 +155,7 @@ public final class SettingsEdits {
             && held == settings.getTimeoutsHeld()
             && awaitingRestore == settings.getAwaitingRestore()
             && changed.getRestored() == settings.getRestored()
+            && firstErasureTime == settings.getFirstErasureTime()
         ? map
         : replaceSettings(
             map, changed.setTimeoutsHeld(held).setAwaitingRestore(awaitingRestore), revision + 1);

@@ -34,6 +34,7 @@ public final class LogTruncator {
   private long flushPosition;
   private long flushNanos;
   private long flushCount;
+  private long scrubPosition;
 
   public LogTruncator(HostContext context, GroupTable groups, LogWriter writer) {
     this.context = context;
@@ -52,6 +53,14 @@ public final class LogTruncator {
   public void requestFlush(Runnable onFlushed) {
     waiters.add(onFlushed);
     context.requestTurn();
+  }
+
+  /**
+   * Makes later flushes release the log below {@code position}, even if a voter is down and lacks
+   * it.
+   */
+  void requireReleaseBelow(long position) {
+    scrubPosition = position;
   }
 
   public void flushIfDue() {
@@ -124,18 +133,22 @@ public final class LogTruncator {
     // The free space shrinks as the log grows, so a refill takes at most half of the spare space.
     context.maxRefillBytes =
         settings.maxRetainedBytes() + (hasSpareSpace ? freeBytes - settings.spareDiskBytes() : 0);
+    long requiredPosition = endPosition;
     for (Group group : groups.values()) {
-      position = Math.min(position, getRequiredPosition(group, endPosition));
-      position =
+      requiredPosition = Math.min(requiredPosition, getRequiredPosition(group, endPosition));
+      requiredPosition =
           Math.min(
-              position,
+              requiredPosition,
               getRetainablePosition(
                   group.log, group.refills.getNextIndex(), endPosition, context.maxRefillBytes));
       if (hasSpareSpace) {
         position = Math.min(position, getSlowestVoterPosition(group, endPosition));
       }
     }
-    if (position - context.wal.getStartPosition() < settings.files().segmentBytes()) {
+    position = Math.min(Math.max(position, scrubPosition), requiredPosition);
+    long startPosition = context.wal.getStartPosition();
+    boolean endsScrub = startPosition < scrubPosition && position >= scrubPosition;
+    if (!endsScrub && position - startPosition < settings.files().segmentBytes()) {
       return;
     }
     for (Group group : groups.values()) {

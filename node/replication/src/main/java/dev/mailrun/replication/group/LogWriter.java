@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,16 @@ public final class LogWriter {
     groups.values().forEach(group -> group.durable.markDirty());
     context.peers.ledger.markDirty();
     afterNextBatch.add(() -> runOnWriter(() -> context.wal.releaseBelow(position), () -> {}));
+  }
+
+  /** Writes the next batch, and passes on the position of the new file that follows it. */
+  void beginScrub(Consumer<Long> onRolled) {
+    context.peers.ledger.markDirty();
+    afterNextBatch.add(
+        () ->
+            context.tasks.call(
+                context.environment.executors().walWriter(), context.wal::beginScrub, onRolled));
+    context.requestTurn();
   }
 
   void trimSpareSegments() {

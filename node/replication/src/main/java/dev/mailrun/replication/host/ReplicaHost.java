@@ -10,6 +10,7 @@ import dev.mailrun.raft.Entry;
 import dev.mailrun.raft.Membership;
 import dev.mailrun.raft.RaftNode;
 import dev.mailrun.raft.Trust;
+import dev.mailrun.replication.ErasurePolicy;
 import dev.mailrun.replication.FitnessInputs;
 import dev.mailrun.replication.HostEnvironment;
 import dev.mailrun.replication.HostStatistics;
@@ -20,6 +21,7 @@ import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.ReplicationSettings;
 import dev.mailrun.replication.StateMachine;
 import dev.mailrun.replication.group.Applier;
+import dev.mailrun.replication.group.DiskScrubber;
 import dev.mailrun.replication.group.Group;
 import dev.mailrun.replication.group.GroupLifecycle;
 import dev.mailrun.replication.group.GroupTable;
@@ -67,6 +69,7 @@ public final class ReplicaHost implements ReplicaManager {
   private final List<HostRecovery.RecoveredGroup> recoveredGroups;
   private final List<Runnable> changeListeners = new ArrayList<>();
   private @Nullable GracefulShutdown shutdown;
+  private @Nullable DiskScrubber scrubber;
   private long tickCount;
   private boolean refreshingSizes;
 
@@ -118,6 +121,14 @@ public final class ReplicaHost implements ReplicaManager {
   /** Sets this node's part of {@code Replica.hasDiskSpace}. */
   public void setDiskNearlyFull(boolean diskNearlyFull) {
     context.peers.diskNearlyFull = diskNearlyFull;
+  }
+
+  /** Makes the host remove erased bytes from its disk, and returns the part that does. */
+  public DiskScrubber enableScrubbing(ErasurePolicy policy) {
+    scrubber =
+        new DiskScrubber(
+            context, groups, writer, truncator, snapshotReceiver::isInstalling, policy);
+    return scrubber;
   }
 
   public void setFitnessInputs(FitnessInputs inputs) {
@@ -212,6 +223,9 @@ public final class ReplicaHost implements ReplicaManager {
     context.catchUpPacer.tick();
     snapshotSender.tick();
     snapshotReceiver.tick();
+    if (scrubber != null) {
+      scrubber.tick();
+    }
     if (tickCount++ % SIZE_REFRESH_TICKS == 0) {
       refreshSizes();
     }

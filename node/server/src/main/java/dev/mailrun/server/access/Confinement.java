@@ -79,8 +79,10 @@ public final class Confinement {
           case COMMIT -> allowsCommit(command.getCommit());
           case FAIL_TASK ->
               allowsOptionalName(command.getFailTask().getDecodeFailureBuild().getWorkflow());
-          case CANCEL, TERMINATE, RESUME, RESET, SET_TIMEOUT_HOLD, ACKNOWLEDGE_DEAD_LETTER -> true;
+          case CANCEL, TERMINATE, RESUME, RESET, ERASE, SET_TIMEOUT_HOLD, ACKNOWLEDGE_DEAD_LETTER ->
+              true;
           case EXPIRE,
+              ERASE_LABELS,
               PURGE,
               COMPLETE_DELIVERY,
               RESTORE,

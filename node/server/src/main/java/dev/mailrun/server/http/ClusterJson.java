@@ -11,6 +11,7 @@ import dev.mailrun.cluster.wire.PartitionStatus;
 import dev.mailrun.cluster.wire.RecoveryReport;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
 import java.io.IOException;
@@ -28,6 +29,8 @@ final class ClusterJson {
     json.writeNumberField("runQuotaBytes", settings.getRunQuotaBytes());
     json.writeNumberField(
         "keyBufferTimeoutMs", Keys.getBufferTimeoutMillis(settings.getKeyBufferTimeoutMs()));
+    json.writeNumberField(
+        "erasureTimeoutMs", Limits.getErasureTimeoutMillis(settings.getErasureTimeoutMs()));
     json.writeEndObject();
   }
 

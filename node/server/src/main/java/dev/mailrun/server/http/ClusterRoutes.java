@@ -84,7 +84,11 @@ final class ClusterRoutes {
   private void changeSettings(Exchange exchange) {
     JsonBody body =
         exchange.parseJsonBody(
-            "runRetentionMs", "historyRetentionMs", "runQuotaBytes", "keyBufferTimeoutMs");
+            "runRetentionMs",
+            "historyRetentionMs",
+            "runQuotaBytes",
+            "keyBufferTimeoutMs",
+            "erasureTimeoutMs");
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request
         .getChangeSettingsBuilder()
@@ -92,7 +96,8 @@ final class ClusterRoutes {
         .setRunRetentionMs(body.getPositiveLong("runRetentionMs"))
         .setHistoryRetentionMs(body.getPositiveLong("historyRetentionMs"))
         .setRunQuotaBytes(body.getPositiveLong("runQuotaBytes"))
-        .setKeyBufferTimeoutMs(body.getPositiveLong("keyBufferTimeoutMs"));
+        .setKeyBufferTimeoutMs(body.getPositiveLong("keyBufferTimeoutMs"))
+        .setErasureTimeoutMs(body.getPositiveLong("erasureTimeoutMs"));
     execute(exchange, request);
   }
 

@@ -60,6 +60,7 @@ public final class Problem extends RuntimeException {
       case RESULT_CODE_EVENT_CLOSED -> new Problem(CONFLICT, "event_closed", detail);
       case RESULT_CODE_DEAD_LETTER_RESOLVED ->
           new Problem(CONFLICT, "dead_letter_resolved", detail);
+      case RESULT_CODE_ERASE_REFUSED -> new Problem(CONFLICT, "erase_refused", detail);
       case RESULT_CODE_RESET_REFUSED -> new Problem(CONFLICT, "reset_refused", detail);
       case RESULT_CODE_CURSOR_EXPIRED -> new Problem(GONE, "cursor_expired", detail);
       case RESULT_CODE_FORCE_REQUIRED -> new Problem(CONFLICT, "force_required", detail);

@@ -64,7 +64,18 @@ record RunAction(
                   "dryRun"),
               RunAction::setReset,
               ACCEPTED,
-              "reset"));
+              "reset"),
+          new RunAction(
+              "erase",
+              List.of("instanceId", "closedAt", "dryRun"),
+              RunAction::setErase,
+              OK,
+              "erased"));
+
+  /** Returns whether the action needs the right admin, and its route is {@code DELETE .../data}. */
+  boolean deletesData() {
+    return path.equals("erase");
+  }
 
   Command createCommand(String runId, JsonBody body) {
     Command.Builder command = Command.newBuilder().setRunId(runId);
@@ -74,17 +85,28 @@ record RunAction(
 
   /** Writes the fields of the answer to {@code command}, whose {@code result} is OK. */
   void writeSuccess(JsonGenerator json, Command command, CommandResult result) throws IOException {
-    json.writeStringField(
-        "outcome",
-        result.getUnchanged()
-            ? "unchanged"
-            : command.getReset().getDryRun() ? "resettable" : outcome);
+    json.writeStringField("outcome", result.getUnchanged() ? "unchanged" : selectOutcome(command));
     if (command.hasReset()) {
       json.writeNumberField("position", result.getResetPosition());
     }
     if (!result.getMessage().isEmpty()) {
       json.writeStringField("detail", result.getMessage());
     }
+  }
+
+  private String selectOutcome(Command command) {
+    if (command.getReset().getDryRun()) {
+      return "resettable";
+    }
+    return command.getErase().getDryRun() ? "erasable" : outcome;
+  }
+
+  private static void setErase(Command.Builder command, JsonBody body) {
+    command
+        .getEraseBuilder()
+        .setInstanceId(readInstanceId(body))
+        .setClosedAt(body.getPositiveLong("closedAt"))
+        .setDryRun(body.getBoolean("dryRun"));
   }
 
   private static String readReason(JsonBody body) {

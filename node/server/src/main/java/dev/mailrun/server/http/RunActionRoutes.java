@@ -31,17 +31,18 @@ final class RunActionRoutes {
   List<Route> getRoutes() {
     List<Route> routes = new ArrayList<>();
     for (RunAction action : RunAction.ALL) {
+      Permission permission = action.deletesData() ? Permission.ADMIN : Permission.OPERATE;
       routes.add(
           Route.of(
-              HttpMethod.POST,
-              "/v1/runs/{runId}/" + action.path(),
-              Permission.OPERATE,
+              action.deletesData() ? HttpMethod.DELETE : HttpMethod.POST,
+              "/v1/runs/{runId}/" + (action.deletesData() ? "data" : action.path()),
+              permission,
               exchange -> applyToRun(action, exchange)));
       routes.add(
           Route.of(
                   HttpMethod.POST,
                   "/v1/run-batches/" + action.path(),
-                  Permission.OPERATE,
+                  permission,
                   exchange -> applyToBatch(action, exchange))
               .withMaxBodyBytes(Limits.MAX_BATCH_BYTES));
     }

@@ -111,6 +111,7 @@ final class RunJson {
     Json.writeList(json, "resets", run.getResetsList(), RunJson::writeReset);
     json.writeNumberField("historyLength", run.getHistoryLength());
     json.writeBooleanField("historyPurged", run.getHistoryPurged());
+    writeTime(json, "erasedAt", run.getErasedAt() != 0, run.getErasedAt());
     json.writeNumberField("eventCount", run.getEventCount());
     json.writeNumberField("unreadCount", run.getUnreadCount());
     json.writeNumberField("deadLetterCount", run.getDeadLetterCount());

@@ -132,6 +132,7 @@ public final class Partitions implements StateMachine.Factory {
             .setRevision(engine.getPolicy().getSettingsRevision())
             .setTimeoutsHeld(engine.getPolicy().getTimeoutsHeld())
             .setLoadingBackup(engine.isLoadingBackup())
+            .setFirstErasureTime(engine.getFirstErasureTime())
             .setAwaitingRestore(engine.getPolicy().getAwaitingRestore());
       }
     }

@@ -558,6 +558,35 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{runId}/data:
+    delete:
+      operationId: eraseRun
+      summary: Erase the input, payloads, history, result, messages and labels of a closed run
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/runId"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Erase"}
+      responses:
+        "200":
+          description: The outcome is erased, or erasable for a dry run.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/run-batches/erase:
+    post:
+      operationId: eraseRuns
+      summary: Erase the data of up to 1,000 runs
+      x-right: admin
+      requestBody: {$ref: "#/components/requestBodies/RunBatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RunBatchResults"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/run-batches/reset:
     post:
       operationId: resetRuns
@@ -1395,11 +1424,11 @@ components:
         outcome:
           type: string
           enum: [started, already_exists, cancel_requested, terminated, resumed, unchanged, acknowledged,
-            closed, loaded, held, released, reset, resettable]
+            closed, loaded, held, released, reset, resettable, erased, erasable]
         position: {type: integer, description: The first history position that a reset discards.}
         detail: {type: string, description: Why a resume gives the failed step no new attempts.}
         conflict: {type: boolean, description: The workflow or input differs from the first start.}
-        conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
+        conflictUnknown: {const: true, description: An erasure or an early release kept too little of the first request to compare it.}
     StoredBackup:
       type: object
       required: [backupId, clusterId, windowStart, windowEnd]
@@ -1505,7 +1534,7 @@ components:
         runId: {type: string, description: The holder of the key that has the original.}
         sequence: {type: integer}
         conflict: {type: boolean, description: The name or payload differs from the original.}
-        conflictUnknown: {const: true, description: 0.1.0 or 0.2.0 kept too little of the first request to compare it.}
+        conflictUnknown: {const: true, description: An erasure or an early release kept too little of the first request to compare it.}
         runStatus: {$ref: "#/components/schemas/RunStatus"}
         replyState: {$ref: "#/components/schemas/ReplyState"}
         reply: {}
@@ -1628,6 +1657,12 @@ components:
         instanceId: {type: string, description: A precondition.}
         closedAt: {type: integer, description: A precondition.}
         dryRun: {type: boolean, description: Changes nothing and claims no key.}
+    Erase:
+      type: object
+      properties:
+        instanceId: {type: string, description: A precondition.}
+        closedAt: {type: integer, description: A precondition.}
+        dryRun: {type: boolean, description: Changes nothing.}
     RunSummary:
       type: object
       required: [runId, workflow, status, startedAt, closedAt]
@@ -1722,6 +1757,7 @@ components:
         generation: {type: integer}
         historyLength: {type: integer}
         historyPurged: {type: boolean}
+        erasedAt: {type: [integer, "null"]}
         eventCount: {type: integer}
         unreadCount: {type: integer}
         deadLetterCount: {type: integer}
@@ -1916,6 +1952,7 @@ components:
         historyRetentionMs: {type: integer, minimum: 1}
         runQuotaBytes: {type: integer, minimum: 1}
         keyBufferTimeoutMs: {type: integer, minimum: 1}
+        erasureTimeoutMs: {type: integer, minimum: 1}
     Cluster:
       type: object
       required:

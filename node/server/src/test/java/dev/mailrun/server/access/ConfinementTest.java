@@ -26,7 +26,7 @@ class ConfinementTest {
   /** The kinds of requests that only nodes send. */
   private static final Set<String> NODE_KINDS =
       splitNames(
-          "expire purge complete_delivery restore claim_key deliver_key_events maintain_key find_receiver read_key_references acquire_permits");
+          "expire purge complete_delivery restore claim_key deliver_key_events maintain_key erase_labels find_receiver read_key_references acquire_permits");
 
   /** The string fields that address nothing. Every other one must have the prefix. */
   private static final Set<String> FREE_FIELDS =

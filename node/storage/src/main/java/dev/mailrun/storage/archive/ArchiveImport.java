@@ -89,6 +89,7 @@ public final class ArchiveImport {
       files.forEach(live -> live.file.close());
       throw e;
     }
+    store.recordForeignGarbage();
     if (!files.isEmpty()) {
       store.addOldestFiles(files);
     }

@@ -30,6 +30,7 @@ final class ArchiveMaintenance {
   private final Consumer<Runnable> changeState;
   private final Consumer<ArchiveFile> retireFile;
   private final List<Merge> merges = new ArrayList<>();
+  private @Nullable ArchiveScrub scrub;
 
   /**
    * Creates an instance without a merge in progress.
@@ -175,6 +176,37 @@ final class ArchiveMaintenance {
     return copiedBytes;
   }
 
+  /** Begins to scrub the present files. A merge in progress may have copied garbage. */
+  void beginScrub(ArchiveVersion version) {
+    List.copyOf(merges).forEach(this::abandonMerge);
+    scrub = new ArchiveScrub(version, this::createScrubWriter, this::replaceScrubbedFile);
+  }
+
+  /** Does about {@code maxBytes} of the scrub, and returns whether no file remains. */
+  boolean continueScrub(long maxBytes) {
+    if (scrub != null) {
+      scrub.continueScrub(maxBytes);
+      scrub = scrub.isDone() ? null : scrub;
+    }
+    return scrub == null;
+  }
+
+  private @Nullable ArchiveFileWriter createScrubWriter(ArchiveFile file) {
+    return file.sizeBytes <= computeMaxMergeBytes() ? createWriter(file.kind, file.keyCount) : null;
+  }
+
+  private void replaceScrubbedFile(ArchiveFile file, @Nullable ArchiveFile copy) {
+    // The store may have deleted further slots since the scan.
+    LiveFile current =
+        state
+            .getLatest()
+            .streamFiles()
+            .filter(live -> live.file.equals(file))
+            .findFirst()
+            .orElseThrow();
+    replaceFiles(file.kind, List.of(file), copy == null ? null : current.withFile(copy));
+  }
+
   void onSlotsDeleted(SlotRange slots) {
     merges.forEach(merge -> merge.deletedSlots.set(slots.firstSlot(), slots.endSlot()));
   }
@@ -182,6 +214,9 @@ final class ArchiveMaintenance {
   void closeMerges() {
     merges.forEach(merge -> merge.writer.closeFile());
     merges.clear();
+    if (scrub != null) {
+      scrub.closeFile();
+    }
   }
 
   private void abandonMerge(Merge merge) {
@@ -190,7 +225,8 @@ final class ArchiveMaintenance {
   }
 
   private boolean isBusy(LiveFile live) {
-    return merges.stream().anyMatch(merge -> isInput(merge, live));
+    return merges.stream().anyMatch(merge -> isInput(merge, live))
+        || (scrub != null && scrub.needsFile(live.file));
   }
 
   private static boolean isInput(Merge merge, LiveFile live) {

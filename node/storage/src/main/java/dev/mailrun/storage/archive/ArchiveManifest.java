@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * run is archived. Their keys follow those of the replicas and of the record log.
  */
 final class ArchiveManifest {
-  /** The sequence of the last write, which is the only row without a kind of file. */
+  /** The sequence of the last write. It and the scrub state have no kind of file. */
   private static final byte SEQUENCE = 64;
 
   private static final byte HORIZONS = 65;
@@ -25,6 +25,8 @@ final class ArchiveManifest {
 
   /** The sequence, {@link LiveFile#isFinal} and the deleted slots of the file with this ID. */
   private static final byte FILE = 67;
+
+  private static final byte SCRUB_STATE = 68;
 
   private static final int NUMBER_OFFSET = Integer.BYTES + 2;
   private static final byte[] SEQUENCE_KEY = encodeKey(SEQUENCE, FileKind.RUNS, 0);
@@ -39,6 +41,15 @@ final class ArchiveManifest {
   static long readSequence(KeyValueReader store) {
     byte[] value = store.get(Table.REPLICAS, SEQUENCE_KEY);
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  static void putScrubState(WriteBatch batch, ScrubState state) {
+    batch.put(Table.REPLICAS, encodeKey(SCRUB_STATE, FileKind.RUNS, 0), state.encode());
+  }
+
+  static ScrubState readScrubState(KeyValueReader store) {
+    byte[] value = store.get(Table.REPLICAS, encodeKey(SCRUB_STATE, FileKind.RUNS, 0));
+    return value == null ? ScrubState.INITIAL : ScrubState.decode(ByteBuffer.wrap(value));
   }
 
   static void putHorizons(WriteBatch batch, FileKind kind, Horizons horizons) {

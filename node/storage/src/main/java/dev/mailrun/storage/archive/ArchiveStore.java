@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.github.luben.zstd.util.Native;
 import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.engine.store.ErasureMark;
 import dev.mailrun.engine.store.RowScan;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -17,6 +18,7 @@ import dev.mailrun.storage.disk.FileSystemDisk;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +32,8 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +70,18 @@ public class ArchiveStore implements StateStore {
   // These and the next are multiples of the size of a seal.
   private static final int MIN_MERGE_SEALS = 4;
   private static final int MAX_MERGE_SEALS = 64;
+  private static final int SCRUB_SEALS = 32;
 
   // Beyond these, a write does the work itself, which paces a snapshot that outruns the flushes.
   private static final int MAX_STAGED_SEALS = 4;
   private static final int MAX_DEBT_SEALS = 512;
+
+  /** The stages of a scrub before that of the underlying store. */
+  private enum ScrubStage {
+    NONE,
+    REWRITE,
+    DELETE
+  }
 
   /** A durable file that is not yet part of the store. */
   public static final class PreparedFile {
@@ -85,6 +97,7 @@ public class ArchiveStore implements StateStore {
   private final ArchiveSettings settings;
   private final ArchiveState state;
   private final ArchiveCopies copies;
+  private final ScrubLedger scrubs;
   private final ArchiveMaintenance maintenance;
   private final Set<ArchiveSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
@@ -109,6 +122,10 @@ public class ArchiveStore implements StateStore {
   private volatile boolean isMaintenanceDue;
   private volatile boolean hasNewRows;
   private volatile boolean isDiskNearlyFull;
+  private volatile ScrubStage scrubStage = ScrubStage.NONE;
+
+  /** The files that had left the manifest at the end of {@link ScrubStage#REWRITE}. */
+  private volatile List<ArchiveFile> scrubbedFiles = List.of();
 
   /**
    * Opens a store that owns {@code inner}, all of whose writes must be durable.
@@ -122,6 +139,7 @@ public class ArchiveStore implements StateStore {
     this.settings = settings;
     try {
       copies = new ArchiveCopies(disk);
+      scrubs = new ScrubLedger(inner);
       state = new ArchiveState(inner, disk, copies.listPaths());
       copies.dropUnusable(state.getLatest());
     } catch (RuntimeException e) {
@@ -193,7 +211,13 @@ public class ArchiveStore implements StateStore {
           batch.replaceValues(ArchiveRows::isArchiveTable, this::compressValue);
           List<Mutation> mutations = new ArrayList<>(batch.getMutations());
           mutations.removeIf(mutation -> !isArchiveMutation(mutation));
-          state.writeMutations(mutations, batch.copyWithout(ArchiveStore::isArchiveMutation));
+          WriteBatch rest = batch.copyWithout(ArchiveStore::isArchiveMutation);
+          Predicate<Mutation> isMark = mutation -> mutation.table() == Table.ERASURES;
+          mutations.stream()
+              .filter(isMark)
+              .forEach(mark -> scrubs.recordErasure(ErasureMark.decodeTime(mark), rest));
+          mutations.removeIf(isMark);
+          state.writeMutations(mutations, rest);
           hasNewRows |= mutations.stream().anyMatch(row -> row.table() != Table.ARCHIVE_EXPIRY);
           isMaintenanceDue = true;
           isOverfull.set(
@@ -212,7 +236,9 @@ public class ArchiveStore implements StateStore {
 
   /** Returns whether {@code mutation} changes the archive, and not the underlying store. */
   public static boolean isArchiveMutation(Mutation mutation) {
-    return ArchiveRows.isArchiveTable(mutation.table()) || mutation.table() == Table.ARCHIVE_EXPIRY;
+    return ArchiveRows.isArchiveTable(mutation.table())
+        || mutation.table() == Table.ARCHIVE_EXPIRY
+        || mutation.table() == Table.ERASURES;
   }
 
   private byte[] compressValue(byte[] value) {
@@ -274,6 +300,7 @@ public class ArchiveStore implements StateStore {
 
   @Override
   public void deleteSlots(SlotRange slots) {
+    recordForeignGarbage();
     runLocked(
         maintenanceLock,
         () -> {
@@ -297,11 +324,87 @@ public class ArchiveStore implements StateStore {
       }
       isDiskNearlyFull = false;
     }
+    for (int count = 0; count < SCRUB_SEALS && scrubStage == ScrubStage.REWRITE; count++) {
+      runLocked(maintenanceLock, this::rewriteScrubbedFiles);
+    }
     List<ArchiveFile> droppedFiles = List.copyOf(retiredFiles);
     inner.setWrapperSizeBytes(getFileBytes());
     inner.flush();
     if (!droppedFiles.isEmpty()) {
       deleteUnusedFiles(droppedFiles);
+    }
+    if (scrubStage == ScrubStage.DELETE && Collections.disjoint(retiredFiles, scrubbedFiles)) {
+      scrubbedFiles = List.of();
+      inner.beginScrub();
+      scrubStage = ScrubStage.NONE;
+    }
+  }
+
+  /** Returns why the node must scrub its disk, also during a scrub. It does not block. */
+  public ScrubState getScrubState() {
+    return scrubs.getState();
+  }
+
+  /** Notes that the files may hold rows whose later changes this store will not get. */
+  void recordForeignGarbage() {
+    changeScrubState(scrubs::recordForeignGarbage);
+  }
+
+  /** Records that the scrub of the whole disk, which began at {@code startTime}, is complete. */
+  public void finishScrub(long startTime) {
+    changeScrubState(batch -> scrubs.finishScrub(startTime, batch));
+  }
+
+  private void changeScrubState(Consumer<WriteBatch> change) {
+    runLocked(
+        writeLock,
+        () -> {
+          var batch = new WriteBatch();
+          change.accept(batch);
+          if (!batch.getMutations().isEmpty()) {
+            inner.write(batch);
+          }
+        });
+  }
+
+  /**
+   * No write may overlap this call, and no import may be incomplete, since the scrub drops
+   * tombstones. Returns false, and begins nothing, if the disk has no space for the staged rows.
+   */
+  public boolean tryBeginScrub() {
+    var hasBegun = new AtomicBoolean();
+    runLocked(
+        maintenanceLock,
+        () -> {
+          sealRows(1);
+          ArchiveVersion version = state.getLatest();
+          if (version.runs().staged() == null && version.histories().staged() == null) {
+            runLocked(writeLock, scrubs::beginScrub);
+            maintenance.beginScrub(version);
+            scrubStage = ScrubStage.REWRITE;
+            hasBegun.set(true);
+          }
+        });
+    return hasBegun.get();
+  }
+
+  @Override
+  public void beginScrub() {
+    if (!tryBeginScrub()) {
+      throw new IllegalStateException("the disk has no space for the staged rows of the archive");
+    }
+  }
+
+  @Override
+  public boolean isScrubbing() {
+    return scrubStage != ScrubStage.NONE || inner.isScrubbing();
+  }
+
+  private void rewriteScrubbedFiles() {
+    if (maintenance.continueScrub(settings.sealBytes())) {
+      scrubbedFiles = List.copyOf(retiredFiles);
+      scrubStage = ScrubStage.DELETE;
+      isMaintenanceDue = true;
     }
   }
 

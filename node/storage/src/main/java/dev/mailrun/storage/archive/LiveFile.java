@@ -43,6 +43,10 @@ final class LiveFile {
     return new LiveFile(file, sequence, deleted, isFinal);
   }
 
+  LiveFile withFile(ArchiveFile newFile) {
+    return new LiveFile(newFile, sequence, deletedSlots, isFinal);
+  }
+
   LiveFile withSequence(long newSequence) {
     return new LiveFile(file, newSequence, deletedSlots, isFinal);
   }

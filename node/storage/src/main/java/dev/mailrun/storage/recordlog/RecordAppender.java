@@ -82,6 +82,13 @@ final class RecordAppender {
     return entry;
   }
 
+  /** Makes the next record start a segment. */
+  void sealTail() {
+    if (segment != null) {
+      sealSegment(segment);
+    }
+  }
+
   /** Makes the appended records durable, and reports the new extent to the manifest. */
   void syncRecords() {
     if (segment != null && hasUnsyncedBytes) {

@@ -46,6 +46,9 @@ final class RecordCleaner {
   private long[] locations = {};
   private int nextIndex;
 
+  /** The segments below this ID are cleaned whatever that costs. It is 0 if none remains. */
+  private int scrubEndId;
+
   RecordCleaner(RecordLog log, RecordLogSettings settings) {
     this.log = log;
     this.settings = settings;
@@ -56,6 +59,11 @@ final class RecordCleaner {
     this.archiveBytes = archiveBytes;
     this.orderedStoreBytes = orderedStoreBytes;
     this.freeDiskBytes = freeDiskBytes;
+  }
+
+  /** Makes all segments so far due. They must be sealed. */
+  void beginScrub() {
+    scrubEndId = log.manifest.getNextSegmentId();
   }
 
   boolean isDue() {
@@ -129,6 +137,11 @@ final class RecordCleaner {
 
   /** Returns the benefit of cleaning a segment, or null if no limit is exceeded. */
   private @Nullable ToDoubleFunction<RecordSegment> selectPolicy() {
+    if (scrubEndId > 0
+        && log.manifest.getSegments().stream().anyMatch(segment -> segment.id < scrubEndId)) {
+      return segment -> segment.id < scrubEndId ? getAge(segment) : 0;
+    }
+    scrubEndId = 0;
     if (hasExcessGarbage()) {
       return this::computeBenefitPerCost;
     }

@@ -139,6 +139,12 @@ final class RecordLog implements AutoCloseable {
     }
   }
 
+  /** Seals every segment, and commits that. */
+  void sealTails() {
+    appenders.values().forEach(RecordAppender::sealTail);
+    commitChanges();
+  }
+
   void commitChanges() {
     appenders.values().forEach(RecordAppender::syncRecords);
     synchronized (commitLock) {

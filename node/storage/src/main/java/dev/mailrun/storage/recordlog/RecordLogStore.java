@@ -78,6 +78,7 @@ public class RecordLogStore implements StateStore {
   private final AtomicLong unflushedBytes = new AtomicLong();
 
   private volatile boolean cleaningDue;
+  private volatile boolean isScrubbingLog;
   private volatile double limitUsage;
   private volatile long totalSegmentBytes;
   private volatile long wrapperSizeBytes;
@@ -172,6 +173,10 @@ public class RecordLogStore implements StateStore {
       waitForReads();
       unusedSegmentIds.forEach(log::releaseSegment);
     }
+    if (isScrubbingLog && !files.hasRetiredFiles()) {
+      ordered.beginScrub();
+      isScrubbingLog = false;
+    }
     // Spare files are for a busy log, and take at most a quarter of the free space.
     boolean isBusy = writtenBytes >= getCleaningStepBytes();
     files.trimSpareFiles(
@@ -183,6 +188,23 @@ public class RecordLogStore implements StateStore {
    */
   public double getLimitUsage() {
     return limitUsage;
+  }
+
+  /** Any segment may hold an earlier version of any run, so the cleaner rewrites them all. */
+  @Override
+  public void beginScrub() {
+    runExclusively(
+        () -> {
+          log.sealTails();
+          cleaner.beginScrub();
+          files.retireFiles(log.manifest.getNextSegmentId());
+          isScrubbingLog = true;
+        });
+  }
+
+  @Override
+  public boolean isScrubbing() {
+    return isScrubbingLog || ordered.isScrubbing();
   }
 
   @Override

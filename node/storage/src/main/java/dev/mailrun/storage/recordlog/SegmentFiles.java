@@ -28,6 +28,9 @@ final class SegmentFiles implements AutoCloseable {
   private final Map<Integer, SegmentFile> filesBySegmentId = new ConcurrentHashMap<>();
   private final Deque<SegmentFile> spareFiles = new ConcurrentLinkedDeque<>();
 
+  /** The files below this number may hold erased bytes, also beyond their segment's extent. */
+  private int minReusedFileNumber;
+
   SegmentFiles(Disk disk, long salt) {
     this.disk = disk;
     this.salt = salt;
@@ -76,8 +79,32 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** Makes a spare of a file that no reader and no recoverable state refers to. */
-  void releaseFile(int segmentId) {
-    spareFiles.add(requireNonNull(filesBySegmentId.remove(segmentId)));
+  synchronized void releaseFile(int segmentId) {
+    SegmentFile file = requireNonNull(filesBySegmentId.remove(segmentId));
+    if (file.fileNumber < minReusedFileNumber) {
+      deleteFile(file);
+    } else {
+      spareFiles.add(file);
+    }
+  }
+
+  /**
+   * Deletes the spare files, and the others when they are released. No file may be created
+   * meanwhile.
+   */
+  synchronized void retireFiles(int nextSegmentId) {
+    minReusedFileNumber = nextSegmentId;
+    trimSpareFiles(0);
+  }
+
+  synchronized boolean hasRetiredFiles() {
+    return filesBySegmentId.values().stream()
+        .anyMatch(file -> file.fileNumber < minReusedFileNumber);
+  }
+
+  private void deleteFile(SegmentFile file) {
+    file.handle.close();
+    disk.delete(getPath(file.fileNumber));
   }
 
   /** Removes the file of a segment from the page cache, unless it has been released. */
@@ -96,8 +123,7 @@ final class SegmentFiles implements AutoCloseable {
     for (long excessCount = spareFiles.size() - keptCount; excessCount > 0; excessCount--) {
       SegmentFile spare = spareFiles.pollFirst();
       if (spare != null) {
-        spare.handle.close();
-        disk.delete(getPath(spare.fileNumber));
+        deleteFile(spare);
       }
     }
   }

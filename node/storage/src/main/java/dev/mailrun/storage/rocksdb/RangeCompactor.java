@@ -53,6 +53,7 @@ final class RangeCompactor {
 
   private final AtomicBoolean reclamationQueued = new AtomicBoolean();
   private final AtomicBoolean diskNearlyFull = new AtomicBoolean();
+  private final AtomicBoolean scrubQueued = new AtomicBoolean();
 
   /**
    * Creates an idle compactor.
@@ -95,10 +96,45 @@ final class RangeCompactor {
     }
   }
 
+  /** Continues {@code scrub} in the background, unless that is already scheduled. */
+  void scheduleScrub(RocksScrub scrub) {
+    if (scrubQueued.compareAndSet(false, true)) {
+      submitTask(
+          () -> {
+            try {
+              scrub.continueScrub();
+            } finally {
+              scrubQueued.set(false);
+            }
+          });
+    }
+  }
+
+  /**
+   * Copies every live key and value of {@code family}, or returns false if the disk lacks the
+   * space.
+   */
+  boolean tryRewriteFamily(ColumnFamilyHandle family) throws RocksDBException {
+    long sizeBytes =
+        database.getLongProperty(family, "rocksdb.live-sst-files-size")
+            + database.getLongProperty(family, "rocksdb.live-blob-file-size");
+    if (sizeBytes >= freeBytes.getAsLong() / 2) {
+      return false;
+    }
+    setCollectedFraction(family, 1);
+    try {
+      database.compactRange(family, null, null, options.rewrite);
+    } finally {
+      setCollectedFraction(family, 0);
+    }
+    return true;
+  }
+
   /** Cancels all compactions, and waits until none uses the database. */
   void stop() {
     options.rangeCompaction.setCanceled(true);
     options.blobCollection.setCanceled(true);
+    options.rewrite.setCanceled(true);
     executor.close();
   }
 

@@ -82,6 +82,9 @@ final class RocksOptions implements AutoCloseable {
       createCompactionOptions()
           .setBottommostLevelCompaction(
               CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+  final CompactRangeOptions rewrite =
+      createCompactionOptions()
+          .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
   final FlushOptions flush = own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
 
   RocksOptions(StoreSettings settings) {

@@ -55,6 +55,8 @@ public final class RocksStateStore implements StateStore {
   private final List<ColumnFamilyHandle> families;
   private final int[] familyIds;
   private final RangeCompactor compactor;
+  private final Disk disk;
+  private volatile @Nullable RocksScrub scrub;
 
   /** Starts as true, because the previous process may have left deletions to reclaim. */
   private final AtomicBoolean reclamationDue = new AtomicBoolean(true);
@@ -73,6 +75,7 @@ public final class RocksStateStore implements StateStore {
     this.families = families.subList(0, ColumnFamilies.COUNT);
     this.obsoleteFamilies = families.subList(ColumnFamilies.COUNT + 1, families.size());
     this.returnsHeaders = returnsHeaders;
+    this.disk = disk;
     this.familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
     this.compactor =
         new RangeCompactor(database, options, disk::getFreeBytes, () -> reclamationDue.set(true));
@@ -183,6 +186,25 @@ public final class RocksStateStore implements StateStore {
     if (isDue) {
       guard.run(() -> compactor.scheduleReclamation(families, false));
     }
+    RocksScrub current = scrub;
+    if (current != null && !current.isDone()) {
+      guard.run(() -> compactor.scheduleScrub(current));
+    }
+  }
+
+  @Override
+  public void beginScrub() {
+    RocksScrub begun =
+        guard.call(() -> new RocksScrub(database, options, disk, compactor, families));
+    flush();
+    scrub = begun;
+    guard.run(() -> compactor.scheduleScrub(begun));
+  }
+
+  @Override
+  public boolean isScrubbing() {
+    RocksScrub current = scrub;
+    return current != null && !current.isDone();
   }
 
   @Override

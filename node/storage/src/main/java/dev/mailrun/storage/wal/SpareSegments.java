@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class SpareSegments {
   private final Executor background;
   private final Queue<String> readyPaths = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean filling = new AtomicBoolean();
+  private final AtomicInteger pendingDeletionCount = new AtomicInteger();
   private volatile boolean closed;
   private long nextFileNumber;
 
@@ -54,10 +56,18 @@ final class SpareSegments {
   }
 
   /** Takes over the file of a released segment. */
-  void recycle(String segmentPath) {
+  void recycle(String segmentPath, boolean mayReuse) {
     String path = createPath();
     disk.rename(segmentPath, path);
-    keepOrDelete(path, background);
+    if (mayReuse) {
+      keepOrDelete(path, background);
+    } else {
+      scheduleDeletion(path, background);
+    }
+  }
+
+  boolean isDeleting() {
+    return pendingDeletionCount.get() > 0;
   }
 
   /** Starts to zero-fill a file unless one is ready or being filled. */
@@ -71,8 +81,7 @@ final class SpareSegments {
   /** Deletes the ready files beyond {@code keptCount}. */
   void trimTo(int keptCount) {
     while (readyPaths.size() > keptCount) {
-      String path = readyPaths.remove();
-      background.execute(() -> deleteFile(path));
+      scheduleDeletion(readyPaths.remove(), background);
     }
   }
 
@@ -88,8 +97,17 @@ final class SpareSegments {
     if (hasSegmentSize && readyPaths.size() < settings.maxSpareSegments()) {
       readyPaths.add(path);
     } else {
-      deleter.execute(() -> deleteFile(path));
+      scheduleDeletion(path, deleter);
     }
+  }
+
+  private void scheduleDeletion(String path, Executor deleter) {
+    pendingDeletionCount.incrementAndGet();
+    deleter.execute(
+        () -> {
+          deleteFile(path);
+          pendingDeletionCount.decrementAndGet();
+        });
   }
 
   private void prepareFile(String path) {

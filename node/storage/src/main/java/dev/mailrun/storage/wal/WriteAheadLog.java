@@ -43,6 +43,10 @@ public final class WriteAheadLog implements AutoCloseable {
   private WalSegment activeSegment;
   private long activeFileBytes;
   private int nonce;
+
+  /** The files of the segments below this position are deleted instead of recycled. */
+  private long scrubPosition;
+
   private ByteBuffer retainedBuffer = ByteBuffer.allocate(0);
   private boolean writable = true;
 
@@ -155,7 +159,8 @@ public final class WriteAheadLog implements AutoCloseable {
     while (segments.firstKey() < newStartPosition) {
       WalSegment released = segments.pollFirstEntry().getValue();
       released.file().close();
-      spares.recycle(WalSegment.getPath(released.basePosition()));
+      spares.recycle(
+          WalSegment.getPath(released.basePosition()), released.basePosition() >= scrubPosition);
     }
     segments.firstEntry().getValue().markAsFirst();
     // A recycled file must not reappear under its old name once it has new contents.
@@ -169,6 +174,31 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public void setEvictsPages(boolean evictsPages) {
     this.evictsPages = evictsPages;
+  }
+
+  /**
+   * Continues in a file that has never held a record, and returns the position. No file with bytes
+   * of earlier records is used again. The writing thread calls it, after an append.
+   */
+  public long beginScrub() {
+    beginWrite();
+    spares.trimTo(0);
+    rollSegment();
+    scrubPosition = endPosition;
+    writable = true;
+    return scrubPosition;
+  }
+
+  /**
+   * Returns whether the files from before {@link #beginScrub} are durably gone. The writing thread
+   * calls it.
+   */
+  public boolean tryFinishScrub() {
+    if (startPosition < scrubPosition || spares.isDeleting()) {
+      return false;
+    }
+    disk.syncDirectory(WalSegment.DIRECTORY);
+    return true;
   }
 
   /** Frees the disk space of all but two spare segments. The writing thread calls it. */

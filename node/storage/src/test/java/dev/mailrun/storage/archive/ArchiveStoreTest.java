@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.engine.store.ArchiveExpiry;
 import dev.mailrun.engine.store.ArchiveRows;
+import dev.mailrun.engine.store.ErasureMark;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.RowScan;
 import dev.mailrun.engine.store.Table;
@@ -63,6 +64,7 @@ class ArchiveStoreTest {
   private ArchiveStore store = new ArchiveStore(inner, disk, SMALL, random);
   private NavigableMap<Key, String> expectedRows = new TreeMap<>();
   private long time = 1_000;
+  private boolean scrubsBeforeFlushes;
 
   @AfterEach
   void closeStore() {
@@ -71,15 +73,55 @@ class ArchiveStoreTest {
 
   @Test
   void readsMatchAModelThroughCrashesAtAnyDiskOperation() {
+    assertThat(crashRepeatedly(60)).isGreaterThan(200);
+  }
+
+  /** Returns the number of failed disk operations. */
+  private int crashRepeatedly(int seedCount) {
     int failureCount = 0;
-    for (int seed = 0; seed < 60; seed++) {
+    for (int seed = 0; seed < seedCount; seed++) {
       random = new SplittableRandom(seed);
       replaceStore(drawSettings());
       for (int round = 0; round < 12; round++) {
         failureCount += changeUntilCrash() ? 1 : 0;
       }
     }
-    assertThat(failureCount).isGreaterThan(200);
+    return failureCount;
+  }
+
+  @Test
+  void scrubsChangeNoRowThroughCrashesAtAnyDiskOperation() {
+    scrubsBeforeFlushes = true;
+    assertThat(crashRepeatedly(15)).isGreaterThan(50);
+  }
+
+  @Test
+  void scrubRewritesOnlyTheFilesWithGarbage() {
+    writeRuns(0, 2_000);
+    flushUntilIdle();
+    List<String> earlierFiles = listFiles();
+    var batch = new WriteBatch();
+    batch.put(Table.ARCHIVED_RUNS, createRunKey(7), ArchiveRows.encodeTombstone(++time));
+    expectedRows.remove(new Key(Table.ARCHIVED_RUNS, HEX.formatHex(createRunKey(7))));
+    ErasureMark.addMark(batch, 0, 5);
+    store.write(batch);
+    store.flush();
+    reopenStore(SMALL);
+    assertThat(store.getScrubState()).isEqualTo(new ScrubState(5, true, 0));
+
+    store.beginScrub();
+    store.deleteSlots(new SlotRange(100, 101));
+    while (store.isScrubbing()) {
+      store.flush();
+    }
+    store.finishScrub(9);
+
+    assertThat(listFiles())
+        .hasSameSizeAs(earlierFiles)
+        .filteredOn(name -> !earlierFiles.contains(name))
+        .hasSize(1);
+    assertThat(store.getScrubState()).isEqualTo(new ScrubState(0, true, 9));
+    assertReadsMatch(store, expectedRows);
   }
 
   /** Returns whether a disk operation failed. */
@@ -119,6 +161,9 @@ class ArchiveStoreTest {
   private boolean changeStore(List<NavigableMap<Key, String>> versions) {
     int choice = random.nextInt(20);
     if (choice < 4) {
+      if (scrubsBeforeFlushes && !store.isScrubbing()) {
+        store.beginScrub();
+      }
       store.flush();
       return true;
     }

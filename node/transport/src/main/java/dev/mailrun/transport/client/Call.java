@@ -102,12 +102,12 @@ interface Call {
       return command.hasResume();
     }
 
-    /** A later attempt gets the answer to a re-send or a reset that waits for the outbox. */
+    /** A later attempt gets the answer to a re-send, a reset or an erasure that is in progress. */
     @Override
     public boolean isFinal(Response response, boolean inDoubt) {
       ResultCode code = response.getResult().getCode();
       return !(command.hasResendDeadLetter() && code == ResultCode.RESULT_CODE_OK)
-          && !(command.hasReset() && code == ResultCode.RESULT_CODE_QUEUED);
+          && !((command.hasReset() || command.hasErase()) && code == ResultCode.RESULT_CODE_QUEUED);
     }
 
     @Override

@@ -62,6 +62,7 @@ final class Idempotency {
         || command.getCancel().hasParent()
         || command.getTerminate().hasParent()
         || command.hasClaimKey()
+        || command.hasEraseLabels()
         || command.hasDeliverKeyEvents()
         || command.hasRestore()
         || command.hasCommit()
@@ -97,6 +98,7 @@ final class Idempotency {
       // A send's reference ID is checked first, and no reset reopens the mailbox while the attempt
       // can arrive. In contrast, an earlier cancellation or termination may be what closed the run.
       case RESULT_CODE_RUN_CLOSED, RESULT_CODE_EVENT_CLOSED -> command.hasSend();
+      case RESULT_CODE_ERASE_REFUSED -> command.getErase().getDryRun();
       case RESULT_CODE_RESET_REFUSED -> result.getPermanent() || command.getReset().getDryRun();
       // These hold for every attempt with the same address.
       case RESULT_CODE_KEY_MOVED, RESULT_CODE_KEY_NOT_FOUND -> true;

@@ -76,6 +76,7 @@ final class FakeRun implements RunSource {
             false,
             Map.of(),
             List.of(),
+            Optional.empty(),
             Optional.empty());
     return exists ? Optional.of(run) : Optional.empty();
   }

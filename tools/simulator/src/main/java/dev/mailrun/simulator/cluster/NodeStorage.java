@@ -1,14 +1,19 @@
 package dev.mailrun.simulator.cluster;
 
+import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.replication.checkpoint.CheckpointFiles;
 import dev.mailrun.storage.MemoryStateStore;
 import dev.mailrun.storage.archive.ArchiveCopies;
 import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.storage.recordlog.RecordLogStore;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** The data directory of a node: its files and its ordered store. */
@@ -62,6 +67,32 @@ public record NodeStorage(MemoryDisk disk, MemoryStateStore store) {
     return disk.list(ArchiveStore.DIRECTORY).stream()
         .filter(name -> name.endsWith(ArchiveCopies.MARKER_SUFFIX))
         .count();
+  }
+
+  /**
+   * Passes on the bytes of every file, and the key and the value of every row of the ordered store.
+   */
+  public void forEachContent(BiConsumer<String, byte[]> action) {
+    List<String> paths = listFiles();
+    disk.list(CheckpointFiles.DIRECTORY)
+        .forEach(name -> paths.add(CheckpointFiles.DIRECTORY + "/" + name));
+    for (String path : paths) {
+      try (Disk.OpenFile file = disk.open(path)) {
+        byte[] bytes = new byte[Math.toIntExact(file.getSize())];
+        file.read(0, ByteBuffer.wrap(bytes));
+        action.accept(path, bytes);
+      }
+    }
+    MemoryStateStore flushed = store.copyFlushed();
+    for (Table table : Table.values()) {
+      try (KeyValueReader.Cursor rows =
+          flushed.openCursor(table, new byte[] {-1, -1, -1, -1, -1})) {
+        for (boolean found = rows.seek(new byte[0]); found; found = rows.next()) {
+          action.accept(table.name(), rows.getKey());
+          action.accept(table.name(), rows.getValue());
+        }
+      }
+    }
   }
 
   public long getUsedBytes() {

@@ -1,0 +1,20 @@
+package dev.mailrun.replication;
+
+import dev.mailrun.storage.StateStore;
+
+/** What a host needs from its node in order to remove erased bytes from the disk. */
+public interface ErasurePolicy {
+  /** Returns the time from an erasure within which its bytes must be gone. */
+  long getTimeoutMillis();
+
+  /** Returns the time of the cluster's first erasure, or 0 if it has had none. */
+  long getFirstErasureTime();
+
+  long getWallMillis();
+
+  /**
+   * Deletes the node's own rows that may hold erased bytes, before a scrub. It runs on the store's
+   * writer.
+   */
+  void deleteLocalRows(StateStore store);
+}
