@@ -21,6 +21,20 @@ public interface KeyValueReader {
     return values;
   }
 
+  /**
+   * Like {@link #getAll} for the first of distinct keys, until their values reach about {@code
+   * maxBytes}. A snapshot reads them in the order that is cheapest.
+   */
+  default List<byte @Nullable []> getLeadingValues(Table table, List<byte[]> keys, long maxBytes) {
+    List<byte @Nullable []> values = new ArrayList<>();
+    for (long sizeBytes = 0; values.size() < keys.size() && sizeBytes < maxBytes; ) {
+      byte[] value = get(table, keys.get(values.size()));
+      values.add(value);
+      sizeBytes += value == null ? 0 : value.length;
+    }
+    return values;
+  }
+
   /** Opens an unpositioned cursor over a consistent view of the keys below {@code endKey}. */
   Cursor openCursor(Table table, byte[] endKey);
 

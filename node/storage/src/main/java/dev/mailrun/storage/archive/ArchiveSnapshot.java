@@ -37,6 +37,13 @@ final class ArchiveSnapshot implements StateStore.Snapshot {
   }
 
   @Override
+  public List<byte @Nullable []> getLeadingValues(Table table, List<byte[]> keys, long maxBytes) {
+    return ArchiveRows.isArchiveTable(table)
+        ? StateStore.Snapshot.super.getLeadingValues(table, keys, maxBytes)
+        : inner.getLeadingValues(table, keys, maxBytes);
+  }
+
+  @Override
   public Cursor openCursor(Table table, byte[] endKey) {
     return ArchiveRows.isArchiveTable(table)
         ? new TableCursor(table, endKey, 0, () -> {})

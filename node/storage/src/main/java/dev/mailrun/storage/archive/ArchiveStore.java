@@ -544,7 +544,7 @@ public class ArchiveStore implements StateStore {
   }
 
   /** It does not wait for a write, and tries again if one has overtaken it. */
-  private ArchiveSnapshot openArchiveSnapshot() {
+  ArchiveSnapshot openArchiveSnapshot() {
     while (true) {
       Snapshot view = inner.openSnapshot();
       readBarrier.readLock().lock();

@@ -32,6 +32,14 @@ final class ShareReader {
     return nextKey == null;
   }
 
+  byte @Nullable [] getNextKey() {
+    return nextKey;
+  }
+
+  void skipTo(byte[] minKey) {
+    nextKey = findNextKey(minKey);
+  }
+
   /** Returns frames of about {@code maxBytes}, whose checksums it has verified. */
   List<byte[]> readFrames(int maxBytes) {
     List<byte[]> frames = new ArrayList<>();

@@ -4,10 +4,12 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.storage.StateStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ final class BatchRouter {
   /** The state of one log key after the mutations so far. */
   private static final class Change {
     final byte[] key;
+    final int slot;
     final @Nullable RecordEntry previous;
 
     /** The last mutation of the record, with {@link #key}. */
@@ -49,6 +52,7 @@ final class BatchRouter {
 
     Change(Mutation mutation, @Nullable RecordEntry previous) {
       this.key = mutation.key();
+      this.slot = LogKeys.decodeShard(key) % Slots.COUNT;
       this.mutation = mutation;
       this.previous = previous;
       listingKey = previous == null ? IndexKeyCodec.NONE : previous.listingKey();
@@ -108,7 +112,10 @@ final class BatchRouter {
         log.getOrderedBatch().add(mutation);
       }
     }
-    changesByKey.values().forEach(this::storeRecord);
+    // Backups and refills read ranges of slots, whose records are then adjacent.
+    List<Change> changes = new ArrayList<>(changesByKey.values());
+    changes.sort(Comparator.comparingInt(change -> change.slot));
+    changes.forEach(this::storeRecord);
     changesByKey.clear();
   }
 

@@ -1,12 +1,18 @@
 package dev.mailrun.storage.recordlog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.engine.store.MergedCursor;
 import dev.mailrun.engine.store.RowScan;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +51,38 @@ final class RecordSnapshot implements StateStore.Snapshot {
         return cursor.seek(key) ? cursor.getValue() : null;
       }
     }
-    byte[] logKey = LogKeys.encodeKey(table, key);
-    RecordEntry entry = logKey == null ? null : index.findEntry(logKey);
+    RecordEntry entry = findEntry(table, key);
     return entry == null ? ordered.get(table, key) : files.readValue(entry);
+  }
+
+  @Override
+  public List<byte @Nullable []> getLeadingValues(Table table, List<byte[]> keys, long maxBytes) {
+    List<byte @Nullable []> values = new ArrayList<>();
+    var reader = new FileOrderReader(files);
+    Map<ByteBuffer, Integer> indexesByLogKey = new HashMap<>();
+    for (long sizeBytes = 0; values.size() < keys.size() && sizeBytes < maxBytes; ) {
+      byte[] key = keys.get(values.size());
+      RecordEntry entry = findEntry(table, key);
+      byte[] value = entry == null ? get(table, key) : null;
+      if (entry != null) {
+        reader.addEntry(entry);
+        indexesByLogKey.put(ByteBuffer.wrap(entry.key()), values.size());
+        sizeBytes += entry.getStoredBytes();
+      }
+      sizeBytes += value == null ? 0 : value.length;
+      values.add(value);
+    }
+    while (reader.hasRecords()) {
+      reader.readRecords(
+          (entry, value) ->
+              values.set(requireNonNull(indexesByLogKey.get(ByteBuffer.wrap(entry.key()))), value));
+    }
+    return values;
+  }
+
+  private @Nullable RecordEntry findEntry(Table table, byte[] key) {
+    byte[] logKey = LogKeys.encodeKey(table, key);
+    return logKey == null ? null : index.findEntry(logKey);
   }
 
   @Override

@@ -44,7 +44,7 @@ final class SegmentFile {
   }
 
   byte[] readValue(long location) {
-    return decodeValue(readRange(location, location), 0, location);
+    return decodeValue(readRange(location, location, /* keepsPages= */ true), 0, location);
   }
 
   /**
@@ -52,6 +52,19 @@ final class SegmentFile {
    * and as many further ones as suit one disk read. Returns the index of the next one.
    */
   int readRecords(long[] locations, int firstIndex, BiConsumer<RecordEntry, byte[]> consumer) {
+    return readRecords(locations, firstIndex, /* keepsPages= */ true, consumer);
+  }
+
+  /** Like {@link #readRecords}, but leaves no page in the cache if it has to read the disk. */
+  int copyRecords(long[] locations, int firstIndex, BiConsumer<RecordEntry, byte[]> consumer) {
+    return readRecords(locations, firstIndex, /* keepsPages= */ false, consumer);
+  }
+
+  private int readRecords(
+      long[] locations,
+      int firstIndex,
+      boolean keepsPages,
+      BiConsumer<RecordEntry, byte[]> consumer) {
     int startOffset = RecordEntry.decodeOffset(locations[firstIndex]);
     int endIndex = firstIndex + 1;
     while (endIndex < locations.length
@@ -60,7 +73,7 @@ final class SegmentFile {
             <= RecordEntry.decodeEndOffset(locations[endIndex - 1]) + MAX_SKIPPED_BYTES) {
       endIndex++;
     }
-    ByteBuffer bytes = readRange(locations[firstIndex], locations[endIndex - 1]);
+    ByteBuffer bytes = readRange(locations[firstIndex], locations[endIndex - 1], keepsPages);
     for (int index = firstIndex; index < endIndex; index++) {
       int offset = RecordEntry.decodeOffset(locations[index]) - startOffset;
       byte[] value = decodeValue(bytes, offset, locations[index]);
@@ -92,9 +105,18 @@ final class SegmentFile {
 
   /** Fills {@code buffer} from {@code offset}, and flips it. */
   ByteBuffer readBytes(int offset, ByteBuffer buffer) {
+    return readBytes(offset, buffer, /* keepsPages= */ true);
+  }
+
+  private ByteBuffer readBytes(int offset, ByteBuffer buffer, boolean keepsPages) {
     // The first attempt starts a read of exactly these bytes, so the kernel does not read ahead.
-    if (!handle.readCached(offset, buffer) && !handle.read(offset, buffer)) {
-      throw createCorruptionError(offset);
+    if (!handle.readCached(offset, buffer)) {
+      if (!handle.read(offset, buffer)) {
+        throw createCorruptionError(offset);
+      }
+      if (!keepsPages) {
+        handle.evictPages(offset, buffer.limit());
+      }
     }
     return buffer.flip();
   }
@@ -108,10 +130,10 @@ final class SegmentFile {
     return new CorruptionException(description + " is damaged or truncated near offset " + offset);
   }
 
-  private ByteBuffer readRange(long firstLocation, long lastLocation) {
+  private ByteBuffer readRange(long firstLocation, long lastLocation, boolean keepsPages) {
     int offset = RecordEntry.decodeOffset(firstLocation);
     int sizeBytes = RecordEntry.decodeEndOffset(lastLocation) - offset;
-    return readBytes(offset, READ_BUFFER.get().clear().limit(sizeBytes));
+    return readBytes(offset, READ_BUFFER.get().clear().limit(sizeBytes), keepsPages);
   }
 
   @SuppressWarnings("ByteBufferBackingArray")

@@ -113,6 +113,9 @@ final class RocksOptions implements AutoCloseable {
         // of all index rows holds the first for many seconds. Writes would stall otherwise.
         .setMaxBackgroundJobs(3)
         .setMaxOpenFiles(settings.maxOpenFiles())
+        // A scan reads each blob with a call of its own, in the order of its file. Only the kernel
+        // can read ahead for those calls.
+        .setAdviseRandomOnOpen(false)
         // The event loop may be the last user of a memtable or a file.
         .setAvoidUnnecessaryBlockingIO(true)
         // An fsync of the Raft log waits behind whatever the disk has queued.

@@ -355,6 +355,29 @@ class ArchiveStoreTest {
   }
 
   @Test
+  void scrubberFindsDamageInAnyFileFromAnyStart() {
+    writeRuns(0, 500);
+    flushUntilIdle();
+    assertThat(listFiles()).hasSizeGreaterThan(2);
+    int stepCount = (int) (2 * sumFileBytes() / SMALL.blockBytes()) + 2 * listFiles().size();
+    for (String name : listFiles()) {
+      String path = ArchiveStore.DIRECTORY + "/" + name;
+      var scrubber = new ArchiveScrubber(store, random.nextLong());
+      Runnable scrub =
+          () ->
+              IntStream.range(0, stepCount).forEach(_ -> scrubber.verifyBlocks(SMALL.blockBytes()));
+      scrub.run();
+
+      disk.flipBit(path, getSize(path) / 3, 0);
+
+      assertThatThrownBy(scrub::run)
+          .isInstanceOf(CorruptionException.class)
+          .hasMessageContaining(name);
+      disk.flipBit(path, getSize(path) / 3, 0);
+    }
+  }
+
+  @Test
   void eachKindOfFileIsDeletedAtItsOwnHorizon() {
     writeRuns(0, 500);
     flushUntilIdle();
