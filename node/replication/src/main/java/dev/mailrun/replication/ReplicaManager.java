@@ -44,6 +44,9 @@ public interface ReplicaManager {
    */
   boolean isReplaying();
 
+  /** Returns whether every local group has at least two other voters, all of which are fit. */
+  boolean canGroupsSpareNode();
+
   /** Returns whether any replica is replaying, installing a snapshot or far behind its leader. */
   boolean isCatchingUp();
 
@@ -92,6 +95,7 @@ public interface ReplicaManager {
    */
   boolean removeMember(int groupId, int nodeId);
 
+  /** Refuses while the leader sends a snapshot, which its successor would begin again. */
   boolean transferLeadership(int groupId, int nodeId);
 
   /**

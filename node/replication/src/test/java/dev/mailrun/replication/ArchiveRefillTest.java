@@ -210,10 +210,13 @@ class ArchiveRefillTest {
     assertThat(cluster.tryWrite(count, 60_000, proposer)).isTrue();
   }
 
+  /** A leader keeps its group while it sends a snapshot, so that has to time out. */
   private void transferLeadership(TestNode target) {
+    cluster.block(3 - target.id, emptied.id);
     cluster.requestOnLeader(
         GROUP_ID, host -> target.host.equals(host) || host.transferLeadership(GROUP_ID, target.id));
     cluster.waitUntil(() -> target.machines.get(GROUP_ID).leadingTerm != 0);
+    cluster.heal();
   }
 
   private TestNode findLeader() {

@@ -61,6 +61,21 @@ class RefillTest {
   }
 
   @Test
+  void leaderKeepsItsGroupUntilItsSnapshotHasArrived() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.write(6_000);
+    cluster.waitUntil(leader.host::canGroupsSpareNode);
+    emptyNode();
+    cluster.waitUntil(() -> traffic.lastSequence > 3);
+
+    assertThat(leader.host.transferLeadership(GROUP_ID, 2)).isFalse();
+    assertThat(leader.host.canGroupsSpareNode()).isFalse();
+    cluster.waitUntil(this::isRefilled);
+    cluster.waitUntil(() -> leader.host.transferLeadership(GROUP_ID, 2));
+    verifyRefillByOneSnapshot();
+  }
+
+  @Test
   void rangeWithABusySlotIsCopiedAgainInSmallerRanges() {
     restartWithSnapshotRate(32 << 10);
     cluster.writeToSlot(0, 10_000);

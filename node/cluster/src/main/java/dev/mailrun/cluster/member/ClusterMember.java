@@ -31,6 +31,7 @@ import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.StateMachine;
 import dev.mailrun.transport.peer.PeerMessenger;
@@ -257,6 +258,11 @@ public final class ClusterMember {
   /** Returns the local replicas, including that of the controller group. */
   public List<ReplicaStatus> listReplicas() {
     return joined == null ? List.of() : joined.listReplicas();
+  }
+
+  /** Returns null until the node has joined a cluster. */
+  public @Nullable ReplicaManager findReplicas() {
+    return joined == null ? null : joined.getReplicas();
   }
 
   public int getPeerConnectionCount() {

@@ -132,6 +132,10 @@ final class JoinedMember {
     return controlPlane.getAdmin();
   }
 
+  ReplicaManager getReplicas() {
+    return replicas;
+  }
+
   List<ReplicaStatus> listReplicas() {
     return replicas.listReplicas();
   }

@@ -146,6 +146,11 @@ public final class PeerFitness {
     return peer == null ? FitnessReport.getDefaultInstance() : peer.report;
   }
 
+  public boolean isKnownFit(int nodeId) {
+    return peersById.containsKey(nodeId)
+        && getReport(nodeId).getFitness() == Fitness.FITNESS_FIT.getNumber();
+  }
+
   /** Returns false on a node that is alone or cut off. */
   public boolean hasReports() {
     return !peersById.isEmpty();

@@ -128,6 +128,14 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
     return getLeader() == null && leaderCommitIndex > getLastIndex();
   }
 
+  /**
+   * Returns whether a follower is receiving a snapshot, which another leader would have to begin
+   * again.
+   */
+  public boolean isSendingSnapshot() {
+    return refills.acceptedTransferCount > 0;
+  }
+
   /** Returns the number of forced recoveries that the member has seen. */
   public int getRecoveryEpoch() {
     return (int)

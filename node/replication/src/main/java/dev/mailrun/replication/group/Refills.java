@@ -16,6 +16,9 @@ final class Refills {
   /** Whether the last transfer's changes exceeded their limit, so that the next uses the log. */
   boolean changesOverflowed;
 
+  /** The running transfers whose offer a follower has accepted. */
+  int acceptedTransferCount;
+
   private final Map<Integer, Refill> refillsByNodeId = new TreeMap<>();
 
   /** Notes that a transfer is running, after which the follower needs {@code nextIndex}. */

@@ -34,6 +34,9 @@ final class SnapshotChanges {
   /** Smaller ranges would only make the reads less sequential. */
   private static final int MIN_CHUNKS_PER_RANGE = 64;
 
+  /** Ranges with few changes grow up to this multiple of that, which bounds the age of a view. */
+  private static final int MAX_RANGE_GROWTH = 8;
+
   /** A range that holds more than this many full checkpoints is copied again in smaller ones. */
   private static final int MAX_HELD_CHECKPOINTS = 4;
 
@@ -61,12 +64,14 @@ final class SnapshotChanges {
     this.state = state;
     slots = Records.decodeSlots(state.getSlots());
     long minRangeBytes = (long) MIN_CHUNKS_PER_RANGE * settings.snapshots().chunkBytes();
-    maxRangeSlotCount =
-        Math.ceilDiv(
-            slots.size(), Math.clamp(sizeBytes / minRangeBytes, 1, MAX_INITIAL_RANGE_COUNT));
-    rangeSlotCount = maxRangeSlotCount;
+    rangeSlotCount = divideSlots(sizeBytes / minRangeBytes);
+    maxRangeSlotCount = divideSlots(sizeBytes / (MAX_RANGE_GROWTH * minRangeBytes));
     copiedEndSlot = slots.firstSlot();
     rangeEndSlot = copiedEndSlot;
+  }
+
+  private int divideSlots(long rangeCount) {
+    return Math.ceilDiv(slots.size(), Math.clamp(rangeCount, 1, MAX_INITIAL_RANGE_COUNT));
   }
 
   /** Returns the state that the copied slots have once the receiver has the queued changes. */

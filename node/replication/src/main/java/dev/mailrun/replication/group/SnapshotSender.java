@@ -39,6 +39,9 @@ public final class SnapshotSender {
   private static final int RETRANSMIT_TICKS = 5;
   private static final int MAX_TRANSFERS = 3;
 
+  /** Half of what a receiver installs at once, so that it reads from at least two disks. */
+  private static final int MAX_TRANSFERS_PER_RECEIVER = 2;
+
   /** A transfer is not throttled once the log has grown by one in this many bytes of its limit. */
   private static final int URGENCY_DIVISOR = 4;
 
@@ -70,7 +73,10 @@ public final class SnapshotSender {
         || transfers.stream().anyMatch(transfer -> transfer.target.equals(target))) {
       return;
     }
-    if (transfers.size() >= MAX_TRANSFERS || context.shuttingDown) {
+    if (transfers.size() >= MAX_TRANSFERS
+        || transfers.stream().filter(other -> other.target.nodeId() == target.nodeId()).count()
+            >= MAX_TRANSFERS_PER_RECEIVER
+        || context.shuttingDown) {
       leader.onSnapshotTransferEnded(target.nodeId());
       return;
     }
@@ -123,6 +129,7 @@ public final class SnapshotSender {
     private boolean isPreparing = true;
 
     private int silentTicks;
+    private boolean isAccepted;
     private boolean ended;
 
     Transfer(Target target) {
@@ -242,6 +249,8 @@ public final class SnapshotSender {
     }
 
     private void onOfferAccepted(SnapshotReply reply) {
+      isAccepted = true;
+      target.group().refills.acceptedTransferCount++;
       ArchiveExport offered = requireNonNull(archive);
       if (!reply.getAcceptsChanges() && offered.hasFrames()) {
         // A cluster archives nothing while it has a node of 0.3.0, which would ignore the files.
@@ -431,6 +440,9 @@ public final class SnapshotSender {
     }
 
     void end() {
+      if (isAccepted && !ended) {
+        target.group().refills.acceptedTransferCount--;
+      }
       ended = true;
       transfers.remove(this);
       stopListening();

@@ -14,6 +14,7 @@ import dev.mailrun.replication.group.GroupTable;
 import dev.mailrun.replication.group.HostContext;
 import dev.mailrun.replication.group.LogWriter;
 import dev.mailrun.replication.proto.FitnessReport;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.slf4j.Logger;
@@ -43,6 +44,9 @@ final class FitnessMonitor {
 
   /** Peers that are younger than this lead no better than a node that is still warming up. */
   private static final int COLD_TICKS = 150;
+
+  /** A leader that sends a snapshot keeps its group through a shorter stall than this. */
+  private static final int SNAPSHOT_GRACE_TICKS = 100;
 
   private static final int MIN_RECOVERY_TICKS = 50;
   private static final int MAX_RECOVERY_TICKS = 3_200;
@@ -204,9 +208,29 @@ final class FitnessMonitor {
             || latencyMicros >= STALL_MICROS
             || peers.computeMedianLinkLatencyMicros() > computeLimitMicros(peerLatencyMicros);
     Fitness leastFitness = urgent ? Fitness.FITNESS_CATCHING_UP : Fitness.FITNESS_FIT;
+    // A successor would begin a snapshot again, and be slowed by the same reads.
+    boolean abandonsSnapshots =
+        fitness != Fitness.FITNESS_SLOW
+            || latencyMicros >= BUSY_APPLY_STALL_MICROS
+            || (urgent && impairedTicks >= SNAPSHOT_GRACE_TICKS);
     for (Group group : ledGroups) {
-      Successors.transferLeadership(Objects.requireNonNull(group.getLeader()), peers, leastFitness);
+      if (abandonsSnapshots || !group.isSendingSnapshot()) {
+        Successors.transferLeadership(
+            Objects.requireNonNull(group.getLeader()), peers, leastFitness);
+      }
     }
+  }
+
+  /** Returns whether every group has at least two other voters, all of which are fit. */
+  boolean canGroupsSpareNode() {
+    return groups.values().stream()
+        .map(Group::getRaft)
+        .allMatch(raft -> raft != null && canSpareNode(raft.getMembership().voters()));
+  }
+
+  private boolean canSpareNode(Collection<Integer> voterIds) {
+    List<Integer> otherIds = voterIds.stream().filter(id -> id != context.nodeId).toList();
+    return otherIds.size() >= 2 && otherIds.stream().allMatch(peers::isKnownFit);
   }
 
   private void setFitness(Fitness next) {

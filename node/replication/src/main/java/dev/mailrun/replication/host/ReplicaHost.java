@@ -300,6 +300,11 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
+  public boolean canGroupsSpareNode() {
+    return fitness.canGroupsSpareNode();
+  }
+
+  @Override
   public boolean isCatchingUp() {
     return context.replaying || snapshotReceiver.isInstalling() || isLagging();
   }
@@ -408,7 +413,9 @@ public final class ReplicaHost implements ReplicaManager {
     return startChange(
         groupId,
         (group, leader) ->
-            ReplicaStatuses.isCaughtUp(group, nodeId) && leader.transferLeadership(nodeId));
+            !group.isSendingSnapshot()
+                && ReplicaStatuses.isCaughtUp(group, nodeId)
+                && leader.transferLeadership(nodeId));
   }
 
   @Override
