@@ -124,6 +124,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has less than 2 GiB of free disk"}
+      - alert: MailrunArchiveDamaged
+        expr: mailrun_archive_damaged > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has a damaged archive file, and awaits two other fit replicas before its refill"}
       - alert: MailrunBackupBehind
         expr: max(mailrun_backup_behind) > 0
         for: 1m

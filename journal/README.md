@@ -53,6 +53,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [One log for all groups: records, truncation, snapshots and splits](shared-wal.md)
 - [Online backup and restore](backup.md)
 - [Continuous backups](continuous-backups.md)
+- [Backups and refills on busy, cold nodes](copies-under-load.md)
 - [A restore never guesses a version](restored-versions.md)
 
 ## Replication and membership

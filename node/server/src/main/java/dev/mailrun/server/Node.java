@@ -43,6 +43,7 @@ import dev.mailrun.server.rpc.ClientService;
 import dev.mailrun.server.rpc.DiskMarkExchange;
 import dev.mailrun.server.rpc.LoopbackNetwork;
 import dev.mailrun.server.rpc.RequestHandler;
+import dev.mailrun.storage.archive.ArchiveScrubber;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.Network;
@@ -200,6 +201,7 @@ public final class Node {
     new IndexGauges(partitions, dispatcher::hasNoWorker).start();
     workerDiscovery.start();
     backups.start();
+    startScrubbing();
     checkFreeDiskSpace();
     member.addMapListener(this::adoptMap);
     member.start();
@@ -207,6 +209,39 @@ public final class Node {
     clientService.enableProbes(member, environment);
     clientService.setClocks(member.getClock(), environment.clocks().wallMillis());
     openClientPortAfterReplay(onServing);
+  }
+
+  private void startScrubbing() {
+    NodeEnvironment.Storage storage = environment.storage();
+    var scrubs =
+        new ScrubService(
+            environment.loop(),
+            storage.copier(),
+            new ArchiveScrubber(storage.store(), environment.random().nextLong())::verifyBlocks,
+            new ScrubService.Redundancy(this::canGroupsSpareNode, this::countEarlierNodes),
+            environment.onFatalError());
+    NodeMetrics metrics = partitions.getContext().metrics();
+    metrics.addGauge(
+        "mailrun.archive.verified.bytes",
+        "The bytes of archive files that this process has verified in the background",
+        scrubs::getVerifiedBytes);
+    metrics.addGauge(
+        "mailrun.archive.damaged",
+        "1 if an archive file is damaged, until the node stops for a refill",
+        () -> scrubs.hasFoundDamage() ? 1 : 0);
+    scrubs.scheduleStep();
+  }
+
+  private boolean canGroupsSpareNode() {
+    ReplicaManager replicas = member.findReplicas();
+    return replicas != null && replicas.canGroupsSpareNode();
+  }
+
+  private int countEarlierNodes() {
+    ClusterMap map = member.getMap();
+    return map == null
+        ? 0
+        : (int) map.getNodesList().stream().filter(n -> n.getId() < member.getNodeId()).count();
   }
 
   private void openClientPortAfterReplay(Runnable onServing) {

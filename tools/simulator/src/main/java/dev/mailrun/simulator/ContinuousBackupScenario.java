@@ -241,6 +241,7 @@ final class ContinuousBackupScenario {
     loadRanges(target, copy, name);
     scheduler.runFor(faultPeriod);
     faults.heal(false);
+    checkResumption(target, copy, name);
     operator.changePartitions(step.setAction(RestoreAction.RESTORE_ACTION_FINISH));
     List<RunRow> rows = new ArrayList<>();
     target.waitUntil(
@@ -254,6 +255,18 @@ final class ContinuousBackupScenario {
       throw new Violation("backup", "the restore of " + name + " lacks " + missingIds);
     }
     target.getNodes().forEach(SimulatedNode::kill);
+  }
+
+  /** A restore that is run again reads no chunk of a range that has been loaded. */
+  private void checkResumption(
+      SimulatedCluster target, SimulatedObjectStore location, BackupName name) {
+    // Loads that overlapped a finished one may still be reading.
+    scheduler.runFor(Duration.ofSeconds(5));
+    long readCount = location.getChunkReadCount();
+    loadRanges(target, location, name);
+    if (location.getChunkReadCount() != readCount) {
+      throw new Violation("backup", "a repeated restore of " + name + " read its chunks again");
+    }
   }
 
   /** Asks every node for the first ranges that are left, so that loads also overlap. */

@@ -1,14 +1,18 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.cluster.member.ClusterMember;
+import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.simulator.cluster.ClusterShape;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultKind;
+import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An emptied node with a slow disk receives snapshots while their runs keep changing. The final
@@ -16,6 +20,9 @@ import java.util.stream.Stream;
  */
 final class RefillScenario {
   private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
+
+  /** By then, no node uses a report that the emptied one sent before it stopped. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
   private RefillScenario() {}
 
@@ -41,8 +48,28 @@ final class RefillScenario {
         DURATION,
         List.of(FaultKind.KILL_NODE, FaultKind.PAUSE_NODE, FaultKind.DROP_AND_REPEAT_FRAMES),
         Duration.ofSeconds(1));
+    simulation.scheduler.schedule(REPORT_TIMEOUT, () -> checkNoOtherNodeIsSpare(simulation, node));
     simulation.scheduler.runFor(DURATION);
     node.setSlowDiskLatency(null);
     simulation.heal();
+  }
+
+  /** A node with a damaged archive must not stop while another one awaits its state. */
+  private static void checkNoOtherNodeIsSpare(Simulation simulation, SimulatedNode emptied) {
+    for (SimulatedNode node : simulation.cluster.getNodes()) {
+      ReplicaManager replicas = findReplicas(node);
+      if (!node.equals(emptied)
+          && replicas != null
+          && replicas.canGroupsSpareNode()
+          && node.isServing()
+          && emptied.listReplicas().stream().anyMatch(replica -> replica.appliedIndex() == 0)) {
+        throw new Violation("refill", node + " counts on the replicas of " + emptied);
+      }
+    }
+  }
+
+  private static @Nullable ReplicaManager findReplicas(SimulatedNode node) {
+    ClusterMember member = node.getMember();
+    return member == null ? null : member.findReplicas();
   }
 }

@@ -92,6 +92,7 @@ enum Scenario {
   BACKED_UP_REPLIES(ContinuousBackupScenario.wrap(ReplyScenario::run), ReplyScenario::drawShape),
   BACKED_UP_ARCHIVE(
       ContinuousBackupScenario.wrap(ArchiveScenario::run), ArchiveScenario::drawShape),
+  BACKED_UP_HANDOVERS(BackupHandoverScenario::run, BackupHandoverScenario::drawShape),
   BACKED_UP_GAPS(ContinuousBackupScenario.wrapDataLoss(RandomScenarios::runMixed)),
   BACKED_UP_RECOVERY(
       ContinuousBackupScenario.wrapDataLoss(LostMajorityScenario::run), ClusterShape::drawMedium),

@@ -22,6 +22,7 @@ import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.LoadedRange;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
@@ -29,6 +30,8 @@ import dev.mailrun.protocol.RestoredRun;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ public class Restore {
 
   private final RunCache cache;
   private final CommandResult success;
+  private final List<LoadedRange> loadedRanges;
   private RestorePhase phase;
   private String backupId;
   private LastBuilds sourceBuilds;
@@ -61,6 +65,7 @@ public class Restore {
     RestoreProgress progress = stored.getRestore();
     this.cache = cache;
     this.success = RunResults.OK.toBuilder().setEndSlot(slots.endSlot()).build();
+    this.loadedRanges = new ArrayList<>(progress.getLoadedRangesList());
     this.phase = progress.getPhase();
     this.backupId = progress.getBackupId();
     this.sourceBuilds = new LastBuilds(progress.getSourceBuilds());
@@ -97,7 +102,7 @@ public class Restore {
     if (!sourceBuilds.isEmpty()) {
       progress.setSourceBuilds(sourceBuilds.toMessage());
     }
-    metadata.setRestore(progress);
+    metadata.setRestore(progress.addAllLoadedRanges(loadedRanges));
   }
 
   /** Returns the builds that the restored backup names, until the restored state ends. */
@@ -122,19 +127,36 @@ public class Restore {
     if (step.getAction() == RestoreAction.RESTORE_ACTION_LOAD_ROW && isInProgress()) {
       phase = RESTORE_PHASE_LOADING;
       loadRow(handle, step.getRow(), context);
+    } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FIND_RANGE) {
+      LoadedRange loaded = findRange(step.getRange());
+      return loaded == null ? success : success.toBuilder().setLoadedRange(loaded).build();
+    } else if (step.getAction() == RestoreAction.RESTORE_ACTION_RECORD_RANGE) {
+      if (isInProgress() && findRange(step.getRange()) == null) {
+        loadedRanges.add(step.getRange());
+      }
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_FINISH) {
       if (isInProgress() && !mayFinish(context.policy())) {
         phase = RESTORE_PHASE_LOADING;
         return HOLD_PENDING;
       }
       phase = RESTORE_PHASE_FINISHED;
+      loadedRanges.clear();
       sourceBuilds = new LastBuilds(step.getSourceBuilds());
     } else if (step.getAction() == RestoreAction.RESTORE_ACTION_ABORT
         && phase == RESTORE_PHASE_BEGUN) {
       phase = RESTORE_PHASE_NONE;
       backupId = "";
+      loadedRanges.clear();
     }
     return success;
+  }
+
+  private @Nullable LoadedRange findRange(LoadedRange range) {
+    return loadedRanges.stream()
+        .filter(loaded -> loaded.getFirstSlot() == range.getFirstSlot())
+        .filter(loaded -> loaded.getEndSlot() == range.getEndSlot())
+        .findFirst()
+        .orElse(null);
   }
 
   protected CommandResult answerAfterFinish(CommandResult success) {

@@ -22,6 +22,7 @@ import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.LoadedRange;
 import dev.mailrun.protocol.RestoreAction;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RestoredRun;
@@ -69,6 +70,21 @@ final class RestoreTest {
     rows.stream().map(RunRow::getRunId).distinct().forEach(this::markRestoredInSource);
     source.writeCheckpoint();
     assertThat(target.store.dumpContents()).isEqualTo(source.store.dumpContents());
+  }
+
+  @Test
+  void recordedRangeIsFoundAfterARestart() {
+    applyAction(RESTORE_ACTION_BEGIN);
+    LoadedRange.Builder range = LoadedRange.newBuilder().setFirstSlot(4).setEndSlot(9);
+    RestoreStep.Builder find = createStep(RestoreAction.RESTORE_ACTION_FIND_RANGE).setRange(range);
+    assertThat(applyStep(target, find).hasLoadedRange()).isFalse();
+
+    applyStep(
+        target,
+        createStep(RestoreAction.RESTORE_ACTION_RECORD_RANGE).setRange(range.setRunCount(7)));
+
+    assertThat(applyStep(target, find).getLoadedRange().getRunCount()).isEqualTo(7);
+    assertThat(applyStep(target, find.setRange(range.setEndSlot(10))).hasLoadedRange()).isFalse();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.SourceBuilds;
 import dev.mailrun.server.backup.format.BackupMessage;
 import dev.mailrun.server.backup.format.BackupStatus;
+import dev.mailrun.server.backup.format.ExportPlan;
 import dev.mailrun.server.backup.format.Manifest;
 import dev.mailrun.server.backup.format.PartitionCut;
 import dev.mailrun.server.backup.format.StepReply;
@@ -22,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts, publishes and prunes the backups of a cluster. Each attempt continues from the newest
- * manifest in the repository, so any node can take over. Two coordinators at once only give that
- * manifest two children, which are both right.
+ * manifest in the repository, so any node can take over, and then collects the exports that have
+ * begun. Two coordinators at once only give that manifest two children, which are both right.
  */
 final class BackupCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(BackupCoordinator.class);
@@ -39,6 +40,7 @@ final class BackupCoordinator {
   private final BiConsumer<Integer, BackupMessage> sender;
   private final BackupStatus.Builder status = BackupStatus.newBuilder();
   private @Nullable CutAttempt attempt;
+  private @Nullable ExportCollector collector;
   private @Nullable String abandonedId;
   private String pruningFailure = "";
   private boolean isBusy;
@@ -58,7 +60,9 @@ final class BackupCoordinator {
   }
 
   void onReply(int nodeId, String backupId, StepReply reply) {
-    if (attempt != null) {
+    if (collector != null) {
+      collector.onReply(nodeId, backupId, reply);
+    } else if (attempt != null) {
       attempt.onReply(nodeId, backupId, reply);
     }
   }
@@ -119,18 +123,42 @@ final class BackupCoordinator {
 
   private void startAttempt(ClusterMap map, Head head) {
     head.names().forEach(this::recordBackup);
+    collector = null;
     attempt =
         new CutAttempt(
             environment.loop(),
             sender,
-            head.nextId(),
-            head.manifest().getPartitionsList(),
-            cut -> publishBackup(map, head, cut),
+            ExportPlan.newBuilder()
+                .setExportId(head.nextId())
+                .setParentName(head.name())
+                .setCopiesOnlyMissingBases(
+                    !head.name().isEmpty() && !head.names().getLast().isComplete())
+                .build(),
+            map.getNodesList().stream().map(NodeInfo::getId).toList(),
+            cut -> collectExports(map, head, cut),
             failure -> {
               abandonedId = head.nextId();
               fail(map, failure);
             });
-    attempt.start(map.getNodesList().stream().map(NodeInfo::getId).toList());
+    attempt.start();
+  }
+
+  private void collectExports(ClusterMap map, Head head, CutAttempt.Result cut) {
+    collector =
+        new ExportCollector(
+            environment.loop(),
+            sender,
+            cut,
+            head.manifest().getPartitionsList(),
+            exports -> {
+              if (exports.partitions().isEmpty()) {
+                abandonedId = exports.haveAllFailed() ? cut.plan().getExportId() : null;
+                fail(map, exports.failure());
+              } else {
+                publishBackup(map, head, cut.plan(), exports);
+              }
+            });
+    collector.start();
   }
 
   private void recordBackup(BackupName name) {
@@ -139,16 +167,20 @@ final class BackupCoordinator {
     }
   }
 
-  private void publishBackup(ClusterMap map, Head head, CutAttempt.Result cut) {
+  /** A backup that lacks an export cannot be restored, but the next one continues from it. */
+  private void publishBackup(
+      ClusterMap map, Head head, ExportPlan plan, ExportCollector.Result exports) {
+    List<PartitionCut> partitions =
+        PartitionCuts.fillGaps(exports.partitions(), head.manifest().getPartitionsList());
     LongSummaryStatistics bases =
-        cut.partitions().stream()
+        partitions.stream()
             .flatMap(partition -> partition.getBaseSequencesList().stream())
             .mapToLong(Long::longValue)
             .filter(sequence -> sequence > 0)
             .summaryStatistics();
     int missingSlotCount = Slots.COUNT - (int) bases.getCount();
     int unchainedSlotCount =
-        cut.partitions().stream().mapToInt(PartitionCut::getUnchainedSlotCount).sum();
+        partitions.stream().mapToInt(PartitionCut::getUnchainedSlotCount).sum();
     if (unchainedSlotCount > 0) {
       LOG.warn(
           "The changes of {} slots since the last backup are unknown, so they are copied in full",
@@ -157,40 +189,60 @@ final class BackupCoordinator {
     var name =
         new BackupName(
             map.getClusterId(),
-            head.nextId(),
-            cut.windowStart(),
-            cut.windowEnd(),
+            // Coordinators may lack different exports, and those manifests must not share a name.
+            exports.failure().isEmpty() ? plan.getExportId() : head.nextId(),
+            plan.getWindowStart(),
+            plan.getWindowEnd(),
             Math.min(bases.getMin(), BackupName.parseSequence(head.nextId())),
-            missingSlotCount == 0);
+            missingSlotCount == 0 && exports.failure().isEmpty());
     Manifest manifest =
         Manifest.newBuilder()
             .setParentName(head.name())
             .setStateMachineVersion(map.getStateMachineVersion())
             .setSettings(map.getSettings())
-            .setBuilds(SourceBuilds.newBuilder().addAllBuilds(cut.builds()))
-            .addAllPartitions(cut.partitions())
+            .setBuilds(SourceBuilds.newBuilder().addAllBuilds(plan.getBuildsList()))
+            .addAllPartitions(partitions)
+            .setExportId(plan.getExportId())
             .build();
     // A write that fails may have had its effect, so the attempt's objects must then stay.
     environment.execute(
         () -> {
+          // Nodes drop their results once another coordinator has published them.
+          if (!exports.failure().isEmpty() && hasManifestSince(name)) {
+            return false;
+          }
           repository.writeManifest(name, manifest);
-          return name;
+          return true;
         },
-        _ -> {
+        isWritten -> {
+          if (!isWritten) {
+            isBusy = false;
+            return;
+          }
           recordBackup(name);
           status.setMissingSlotCount(missingSlotCount).clearTrimPositions();
           // Those of the parent, which an earlier coordinator may still give another child.
           head.manifest()
               .getPartitionsList()
               .forEach(part -> status.putTrimPositions(part.getFirstSlot(), part.getPosition()));
-          retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
-          if (!name.isComplete()) {
-            dueNanos = environment.loop().getNanoTime();
+          if (exports.failure().isEmpty()) {
+            retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
+            // The cut of an earlier attempt may be old.
+            if (!name.isComplete() || !plan.getExportId().equals(head.nextId())) {
+              dueNanos = environment.loop().getNanoTime();
+            }
+            endAttempt(map, pruningFailure);
+          } else {
+            fail(map, exports.failure());
           }
-          endAttempt(map, pruningFailure);
           pruneBackups(name);
         },
         failure -> fail(map, BackupEnvironment.describeFailure(failure)));
+  }
+
+  private boolean hasManifestSince(BackupName name) throws IOException {
+    return repository.listManifests(name.clusterId()).stream()
+        .anyMatch(other -> other.getSequence() >= name.getSequence());
   }
 
   private void pruneBackups(BackupName newest) {
@@ -229,6 +281,7 @@ final class BackupCoordinator {
     }
     isBusy = false;
     attempt = null;
+    collector = null;
     BackupMessage message =
         BackupMessage.newBuilder().setStatus(status.setFailure(failure)).build();
     map.getNodesList().forEach(node -> sender.accept(node.getId(), message));

@@ -37,7 +37,7 @@ public record BackupName(
   }
 
   /** Returns null for an object that is no manifest, such as a temporary file. */
-  static @Nullable BackupName parse(String objectName) {
+  public static @Nullable BackupName parse(String objectName) {
     Matcher matcher = PATTERN.matcher(objectName);
     return matcher.matches()
         ? new BackupName(

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,6 +32,11 @@ public final class BackupRepository {
   private static final byte FORMAT = 1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
   private static final int COMPRESSION_LEVEL = 1;
+
+  /** A hold ends when the backup that was the newest at its writing has this age. */
+  private static final Duration HOLD_DURATION = Duration.ofHours(1);
+
+  private static final Pattern HOLD_NAME = Pattern.compile(".*/(\\d{1,10})-(\\d{1,10})");
 
   private final ObjectStore store;
 
@@ -109,15 +116,48 @@ public final class BackupRepository {
     return "data/" + clusterId;
   }
 
+  /** Keeps pruning from the objects of {@code name} for an hour of its cluster's backups. */
+  void writeHold(BackupName name) throws IOException {
+    List<BackupName> names = listManifests(name.clusterId());
+    long newestSequence = (names.isEmpty() ? name : names.getLast()).getSequence();
+    writeObject(
+        getHoldDirectory(name.clusterId()) + "/" + name.firstSequence() + "-" + newestSequence,
+        ByteBuffer.wrap(name.id().getBytes(UTF_8)));
+  }
+
+  private static String getHoldDirectory(String clusterId) {
+    return "holds/" + clusterId;
+  }
+
+  /**
+   * Deletes the holds that were written before the backup {@code firstRecentSequence}, and returns
+   * the oldest backup that the others need.
+   */
+  private long pruneHolds(String clusterId, long firstRecentSequence) throws IOException {
+    long firstHeld = Long.MAX_VALUE;
+    for (String hold : store.listObjects(getHoldDirectory(clusterId), Integer.MAX_VALUE)) {
+      Matcher matcher = HOLD_NAME.matcher(hold);
+      if (!matcher.matches()) {
+        continue;
+      }
+      if (Long.parseLong(matcher.group(2)) >= firstRecentSequence) {
+        firstHeld = Math.min(firstHeld, Long.parseLong(matcher.group(1)));
+      } else {
+        store.deleteObjects(List.of(hold));
+      }
+    }
+    return firstHeld;
+  }
+
   /** Deletes the objects of an attempt whose manifest is never going to be written. */
   void deleteAttempt(String clusterId, String backupId) throws IOException {
     deleteWhile(getDataDirectory(clusterId, backupId), _ -> true);
   }
 
   /**
-   * Deletes what neither the newest manifest, the newest complete one nor those within {@code
-   * retention} need. A later backup needs nothing older than its parent does, so backups may be
-   * written meanwhile. Manifests go first and in order, so a listed backup has all its objects.
+   * Deletes what neither the newest manifest, the newest complete one, a hold nor those within
+   * {@code retention} need. A later backup needs nothing older than its parent does, so backups may
+   * be written meanwhile. Manifests go first and in order, so a listed backup has all its objects.
    *
    * <p>A backup's age is the sum of the times between its successors, each at most two intervals.
    * So neither wrong clocks, their correction nor an outage expires a backup or keeps it for long.
@@ -129,6 +169,7 @@ public final class BackupRepository {
     if (names.isEmpty()) {
       return;
     }
+    long firstRecentSequence = 0;
     long ageMillis = 0;
     long successorTime = names.getLast().windowEnd();
     for (BackupName name : names.reversed()) {
@@ -138,7 +179,11 @@ public final class BackupRepository {
         firstNeeded = Math.min(firstNeeded, name.firstSequence());
       }
       hasComplete |= name.isComplete();
+      if (ageMillis <= HOLD_DURATION.toMillis()) {
+        firstRecentSequence = name.getSequence();
+      }
     }
+    firstNeeded = Math.min(firstNeeded, pruneHolds(clusterId, firstRecentSequence));
     for (BackupName name : names) {
       if (name.getSequence() < firstNeeded) {
         store.deleteObjects(List.of(name.toObjectName()));

@@ -77,7 +77,7 @@ public final class BackupService {
   public void enable(BackupSettings newSettings, ObjectStore store, Executor executor) {
     settings = newSettings;
     var environment = new BackupEnvironment(settings, new BackupRepository(store), loop, executor);
-    var participant = new BackupParticipant(environment, partitions, sessionFactory);
+    var participant = new BackupParticipant(environment, partitions, sessionFactory, node.random());
     roles =
         new Roles(
             participant,

@@ -6,6 +6,7 @@ import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.ReplicaRecord;
 import dev.mailrun.server.backup.PartitionExport.Chunk;
 import dev.mailrun.server.backup.PartitionExport.DueBase;
+import dev.mailrun.server.backup.format.ExportPlan;
 import dev.mailrun.server.backup.format.PartitionCut;
 import dev.mailrun.server.partition.StoredPartition;
 import dev.mailrun.storage.StateStore;
@@ -33,7 +34,7 @@ final class ChunkSource {
 
   /** What the node exports. */
   record Request(
-      long sequence,
+      ExportPlan plan,
       List<SlotRange> slotRanges,
       List<PartitionCut> previousPartitions,
       BackupSettings.Limits limits) {}
@@ -41,19 +42,22 @@ final class ChunkSource {
   ChunkSource(StateStore.Snapshot snapshot, ToLongFunction<SlotRange> sizes, Request request)
       throws IOException {
     Collection<ReplicaRecord> replicas = Records.readReplicas(snapshot).values();
+    long sequence = BackupName.parseSequence(request.plan().getExportId());
     List<DueBase> due = new ArrayList<>();
     for (SlotRange slots : request.slotRanges()) {
       var partition =
           new PartitionExport(
-              snapshot, slots, findMetadata(replicas, slots), request.sequence(), request.limits());
+              snapshot, slots, findMetadata(replicas, slots), sequence, request.limits());
       request.previousPartitions().stream()
           .filter(
               cut -> cut.getFirstSlot() <= slots.firstSlot() && slots.endSlot() <= cut.getEndSlot())
+          .filter(cut -> !cut.getMetadata().isEmpty())
           .findFirst()
           .ifPresent(partition::continueChain);
       partitions.add(partition);
       due.addAll(partition.listDueBases(sizes.applyAsLong(slots)));
     }
+    due.removeIf(base -> request.plan().getCopiesOnlyMissingBases() && base.baseSequence() != 0);
     due.sort(Comparator.comparingLong(DueBase::baseSequence));
     dueBases = new ArrayDeque<>(due);
   }
@@ -69,7 +73,7 @@ final class ChunkSource {
             .map(state -> state.getMetadata())
             .toList();
     if (candidates.size() != 1) {
-      throw new IOException("The partition of slot " + slots.firstSlot() + " is splitting");
+      throw new IOException("The partition of slot " + slots.firstSlot() + " has split or moved");
     }
     var stored = new StoredPartition(slots, candidates.getFirst());
     if (stored.getStateMachineVersion() < MIN_STATE_MACHINE_VERSION || stored.isAwaitingRestore()) {

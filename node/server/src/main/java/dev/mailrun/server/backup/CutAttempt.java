@@ -4,206 +4,251 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.build.LastBuilds;
-import dev.mailrun.protocol.SlotRange;
-import dev.mailrun.protocol.Slots;
-import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.server.backup.format.BackupMessage;
-import dev.mailrun.server.backup.format.PartitionCut;
+import dev.mailrun.server.backup.format.ExportPlan;
+import dev.mailrun.server.backup.format.LeaderTerm;
 import dev.mailrun.server.backup.format.Step;
 import dev.mailrun.server.backup.format.StepReply;
 import dev.mailrun.server.backup.format.StepRequest;
 import dev.mailrun.transport.EventLoop;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * Takes the leaders through the steps of one backup. The cut is consistent because each step ends
- * on every node before the next one starts on any. A node that does not answer fails the attempt.
+ * Takes the nodes through the steps of one consistent cut, during which leaders may change.
+ *
+ * <ol>
+ *   <li>OPEN: the nodes that answer block deliveries, until they lead all partitions.
+ *   <li>CHECKPOINT: for each partition, one of them stores all entries as its leader.
+ *   <li>SNAPSHOT: those nodes open a view of their stores.
+ *   <li>CONFIRM: all unblock deliveries, and report the terms in which they have led.
+ * </ol>
+ *
+ * <p>The cut holds if every term of every partition, from the first step to the last, is among
+ * those reported. Then no leader has admitted a delivery between the first checkpoint and the last
+ * view.
  */
 final class CutAttempt {
-  /** Deliveries between runs are blocked during three steps. */
-  private static final long STEP_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  /** How long blocked deliveries wait for a node that sends nothing. */
+  private static final long BLOCKING_SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** An export blocks nothing, and its failure wastes the work of all nodes. */
-  private static final long EXPORT_SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  /** Bounds the blocking of deliveries while all nodes answer. A session's own bound is longer. */
+  private static final long BLOCKING_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  /** Bounds the probe and the confirmation, which block nothing. */
+  private static final long STEP_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
-  /** The exported cut. */
-  record Result(
-      long windowStart, long windowEnd, List<SourceBuild> builds, List<PartitionCut> partitions) {}
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * A confirmed cut.
+   *
+   * @param termsByNodeId the partitions that each node exports. It is empty if the cut is that of
+   *     an earlier attempt, whose export has begun
+   */
+  record Result(ExportPlan plan, Map<Integer, List<LeaderTerm>> termsByNodeId) {}
 
   private final EventLoop loop;
   private final BiConsumer<Integer, BackupMessage> sender;
-  private final String backupId;
-  private final List<PartitionCut> previousPartitions;
+  private final ExportPlan.Builder plan;
   private final Consumer<Result> onSuccess;
   private final Consumer<String> onFailure;
+  private final List<Integer> allNodeIds;
   private final Map<Integer, StepReply> replies = new TreeMap<>();
   private final Map<Integer, Long> lastHeardNanos = new HashMap<>();
+  private final Map<Integer, Long> sessionTokensByNodeId = new TreeMap<>();
+  private final Map<Integer, List<LeaderTerm>> termsByNodeId = new TreeMap<>();
+  private LeaderTerms terms = new LeaderTerms();
+  private LeaderTerms openedTerms = terms;
   private List<Integer> nodeIds = List.of();
   private Step step = Step.STEP_PROBE;
-  private long windowStart;
-  private long windowEnd;
-  private List<SourceBuild> builds = List.of();
+  private long deadlineNanos;
 
+  /** {@code plan} lacks the window, the builds and the nodes. */
   CutAttempt(
       EventLoop loop,
       BiConsumer<Integer, BackupMessage> sender,
-      String backupId,
-      List<PartitionCut> previousPartitions,
+      ExportPlan plan,
+      List<Integer> allNodeIds,
       Consumer<Result> onSuccess,
       Consumer<String> onFailure) {
     this.loop = loop;
     this.sender = sender;
-    this.backupId = backupId;
-    this.previousPartitions = previousPartitions;
+    this.plan = plan.toBuilder();
+    this.allNodeIds = allNodeIds;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
   }
 
-  void start(List<Integer> allNodeIds) {
-    nodeIds = allNodeIds;
-    beginStep(Step.STEP_PROBE);
+  void start() {
+    deadlineNanos = loop.getNanoTime() + STEP_TIMEOUT_NANOS;
+    beginStep(Step.STEP_PROBE, allNodeIds);
     loop.schedule(POLL_INTERVAL_NANOS, this::pollNodes);
   }
 
   void onReply(int nodeId, String repliedId, StepReply reply) {
-    Step repliedStep = reply.getStep() == Step.STEP_POLL ? Step.STEP_EXPORT : reply.getStep();
-    if (!repliedId.equals(backupId)
-        || repliedStep != step
+    if (!repliedId.equals(plan.getExportId())
         || step == Step.STEP_CLOSE
-        || !nodeIds.contains(nodeId)
-        || replies.containsKey(nodeId)) {
+        || reply.getStep() != step
+        || !nodeIds.contains(nodeId)) {
       return;
     }
     lastHeardNanos.put(nodeId, loop.getNanoTime());
+    if (step == Step.STEP_OPEN) {
+      sessionTokensByNodeId.putIfAbsent(nodeId, reply.getSessionToken());
+    }
     if (!reply.getFailure().isEmpty()) {
       fail("Node " + nodeId + ": " + reply.getFailure());
+    } else if (reply.hasPlan()) {
+      step = Step.STEP_CLOSE;
+      closeSessionsExcept(Set.of());
+      onSuccess.accept(new Result(reply.getPlan(), Map.of()));
+    } else if (reply.getSessionToken() != sessionTokensByNodeId.getOrDefault(nodeId, 0L)) {
+      fail("Node " + nodeId + " has opened its session again");
     } else if (!reply.getInProgress()) {
       replies.put(nodeId, reply);
-      // A node that leads nothing may be down.
-      if (replies.size() == nodeIds.size()
-          || (step == Step.STEP_PROBE && findUncoveredSlot(replies.values()) < 0)) {
-        endStep();
+      terms.addTerms(nodeId, reply.getTermsList());
+      if (!isGatheringNodes() || replies.size() == nodeIds.size()) {
+        tryEndStep();
       }
     }
   }
 
-  private void endStep() {
-    int uncoveredSlot = findUncoveredSlot(replies.values());
-    if (uncoveredSlot >= 0) {
-      fail("Slot " + uncoveredSlot + " does not have exactly one leader");
+  /**
+   * A node that leads nothing may be down. If it is up, it may have an export, or lead before the
+   * cut ends. So these steps wait for it, but only until the next poll.
+   */
+  private boolean isGatheringNodes() {
+    return step == Step.STEP_PROBE || step == Step.STEP_OPEN;
+  }
+
+  private void tryEndStep() {
+    boolean haveAllReplied = replies.size() == nodeIds.size();
+    if (step == Step.STEP_SNAPSHOT ? !haveAllReplied : terms.findUncoveredSlot() >= 0) {
       return;
     }
     switch (step) {
       case STEP_PROBE -> {
-        nodeIds =
-            replies.entrySet().stream()
-                .filter(reply -> reply.getValue().getPartitionsCount() > 0)
-                .map(Map.Entry::getKey)
-                .toList();
-        beginStep(Step.STEP_OPEN);
+        deadlineNanos = loop.getNanoTime() + BLOCKING_TIMEOUT_NANOS;
+        beginStep(Step.STEP_OPEN, allNodeIds);
       }
       case STEP_OPEN -> {
-        windowStart = streamTimes().min().orElseThrow();
-        beginStep(Step.STEP_SNAPSHOT);
+        plan.setWindowStart(streamTimes().min().orElseThrow());
+        openedTerms = terms;
+        closeSessionsExcept(sessionTokensByNodeId.keySet());
+        beginStep(Step.STEP_CHECKPOINT, List.copyOf(sessionTokensByNodeId.keySet()));
       }
-      case STEP_SNAPSHOT -> beginStep(Step.STEP_CONFIRM);
-      case STEP_CONFIRM -> {
-        windowEnd = streamTimes().max().orElseThrow();
-        builds =
-            LastBuilds.selectLast(
-                replies.values().stream().flatMap(reply -> reply.getBuildsList().stream()));
-        beginStep(Step.STEP_EXPORT);
+      case STEP_CHECKPOINT -> {
+        for (LeaderTerms.Leader leader : terms.listLeaders()) {
+          termsByNodeId.computeIfAbsent(leader.nodeId(), _ -> new ArrayList<>()).add(leader.term());
+        }
+        beginStep(Step.STEP_SNAPSHOT, List.copyOf(termsByNodeId.keySet()));
+      }
+      case STEP_SNAPSHOT -> {
+        deadlineNanos = loop.getNanoTime() + STEP_TIMEOUT_NANOS;
+        beginStep(Step.STEP_CONFIRM, List.copyOf(sessionTokensByNodeId.keySet()));
       }
       default -> {
-        step = Step.STEP_CLOSE;
-        onSuccess.accept(
-            new Result(windowStart, windowEnd, builds, listPartitions(replies.values())));
+        int unreportedSlot = terms.findUnreportedSlot(openedTerms);
+        if (unreportedSlot < 0) {
+          succeed();
+        } else if (haveAllReplied) {
+          fail("The partition of slot " + unreportedSlot + " has split, or had an unknown leader");
+        }
       }
     }
   }
 
   private LongStream streamTimes() {
     return replies.values().stream()
-        .filter(reply -> reply.getPartitionsCount() > 0)
+        .filter(reply -> reply.getTermsCount() > 0)
         .mapToLong(StepReply::getTime);
   }
 
-  private void beginStep(Step next) {
+  private void beginStep(Step next, List<Integer> nextNodeIds) {
     step = next;
-    Map<Integer, StepReply> previousReplies = new HashMap<>(replies);
+    nodeIds = nextNodeIds;
     replies.clear();
+    terms = new LeaderTerms();
     for (int nodeId : nodeIds) {
-      StepRequest.Builder request = StepRequest.newBuilder().setStep(next);
-      StepReply previous = previousReplies.get(nodeId);
-      if (next == Step.STEP_EXPORT && previous != null) {
-        List<SlotRange> led =
-            previous.getPartitionsList().stream().map(PartitionExport::getSlots).toList();
-        previousPartitions.stream()
-            .filter(cut -> led.stream().anyMatch(PartitionExport.getSlots(cut)::overlaps))
-            .forEach(cut -> request.addPreviousPartitions(cut.toBuilder().clearLayers()));
-      }
       lastHeardNanos.put(nodeId, loop.getNanoTime());
-      sendRequest(nodeId, request);
+      sendRequest(nodeId, step);
     }
   }
 
+  /** Repeats the requests, which may be dropped, and which find the leaders that are new. */
   private void pollNodes() {
-    long timeoutNanos =
-        step == Step.STEP_EXPORT ? EXPORT_SILENCE_TIMEOUT_NANOS : STEP_TIMEOUT_NANOS;
-    for (int nodeId : nodeIds) {
-      if (step == Step.STEP_CLOSE || replies.containsKey(nodeId)) {
-        continue;
-      }
-      if (loop.getNanoTime() - lastHeardNanos.getOrDefault(nodeId, 0L) > timeoutNanos) {
-        fail("Node " + nodeId + " does not answer");
-      } else if (step == Step.STEP_EXPORT || step == Step.STEP_PROBE) {
-        // A message to a node without a connection may be dropped.
-        sendRequest(
-            nodeId,
-            StepRequest.newBuilder().setStep(step == Step.STEP_PROBE ? step : Step.STEP_POLL));
-      }
+    if (isGatheringNodes()) {
+      tryEndStep();
     }
-    if (step != Step.STEP_CLOSE) {
+    if (step == Step.STEP_CLOSE) {
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    boolean isLate = nowNanos - deadlineNanos > 0;
+    boolean waitsForSilentNodes = !isLate && (step == Step.STEP_PROBE || step == Step.STEP_CONFIRM);
+    for (int nodeId : nodeIds) {
+      if (!waitsForSilentNodes
+          && nowNanos - lastHeardNanos.getOrDefault(nodeId, nowNanos)
+              > BLOCKING_SILENCE_TIMEOUT_NANOS) {
+        fail("Node " + nodeId + " does not answer");
+        return;
+      }
+      sendRequest(nodeId, step);
+    }
+    if (isLate) {
+      fail(
+          step == Step.STEP_SNAPSHOT
+              ? "The snapshots were not opened in time"
+              : "No leader of slot "
+                  + terms.findUncoveredSlot()
+                  + " has ended "
+                  + step
+                  + " in time");
+    } else {
       loop.schedule(POLL_INTERVAL_NANOS, this::pollNodes);
     }
   }
 
+  private void succeed() {
+    step = Step.STEP_CLOSE;
+    closeSessionsExcept(termsByNodeId.keySet());
+    plan.setWindowEnd(streamTimes().max().orElseThrow())
+        .addAllNodeIds(termsByNodeId.keySet())
+        .addAllBuilds(
+            LastBuilds.selectLast(
+                replies.values().stream().flatMap(reply -> reply.getBuildsList().stream())));
+    onSuccess.accept(new Result(plan.build(), termsByNodeId));
+  }
+
   private void fail(String failure) {
-    beginStep(Step.STEP_CLOSE);
+    step = Step.STEP_CLOSE;
+    closeSessionsExcept(Set.of());
     onFailure.accept(failure);
   }
 
-  private void sendRequest(int nodeId, StepRequest.Builder request) {
-    sender.accept(
-        nodeId, BackupMessage.newBuilder().setBackupId(backupId).setRequest(request).build());
+  private void closeSessionsExcept(Set<Integer> keptNodeIds) {
+    allNodeIds.stream()
+        .filter(nodeId -> !keptNodeIds.contains(nodeId))
+        .forEach(nodeId -> sendRequest(nodeId, Step.STEP_CLOSE));
   }
 
-  private static List<PartitionCut> listPartitions(Collection<StepReply> replies) {
-    return replies.stream()
-        .flatMap(reply -> reply.getPartitionsList().stream())
-        .sorted(Comparator.comparingInt(PartitionCut::getFirstSlot))
-        .toList();
-  }
-
-  /** Returns a slot that does not occur exactly once, or -1. */
-  private static int findUncoveredSlot(Collection<StepReply> replies) {
-    int nextSlot = 0;
-    for (PartitionCut cut : listPartitions(replies)) {
-      if (cut.getFirstSlot() != nextSlot) {
-        return Math.min(nextSlot, cut.getFirstSlot());
-      }
-      nextSlot = cut.getEndSlot();
+  private void sendRequest(int nodeId, Step requested) {
+    StepRequest.Builder request = StepRequest.newBuilder().setStep(requested);
+    if (requested == Step.STEP_PROBE || requested == Step.STEP_OPEN) {
+      request.getPlanBuilder().setParentName(plan.getParentName());
+    } else if (requested == Step.STEP_SNAPSHOT) {
+      request.addAllTerms(termsByNodeId.get(nodeId));
     }
-    return nextSlot == Slots.COUNT ? -1 : nextSlot;
+    sender.accept(
+        nodeId,
+        BackupMessage.newBuilder().setBackupId(plan.getExportId()).setRequest(request).build());
   }
 }

@@ -4,13 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.server.backup.PartitionExport.Chunk;
-import dev.mailrun.server.backup.format.PartitionCut;
+import dev.mailrun.server.backup.format.ExportPlan;
 import dev.mailrun.server.backup.format.Step;
 import dev.mailrun.server.backup.format.StepReply;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.storage.StateStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,7 @@ final class NodeExport {
       BackupEnvironment environment,
       BackupSession session,
       String clusterId,
-      List<PartitionCut> previousPartitions,
+      ChunkSource.Request request,
       ToLongFunction<SlotRange> sizes,
       Consumer<StepReply> onEnd) {
     this.environment = environment;
@@ -60,12 +59,7 @@ final class NodeExport {
     this.clusterId = clusterId;
     this.sizes = sizes;
     this.onEnd = onEnd;
-    request =
-        new ChunkSource.Request(
-            BackupName.parseSequence(session.getBackupId()),
-            session.getSlotRanges(),
-            previousPartitions,
-            environment.settings().limits());
+    this.request = request;
     startNanos = environment.loop().getNanoTime();
     nextReadNanos = startNanos;
   }
@@ -82,6 +76,10 @@ final class NodeExport {
           fail(failure);
           endRead();
         });
+  }
+
+  ExportPlan getPlan() {
+    return request.plan();
   }
 
   StepReply getReply() {
@@ -105,7 +103,7 @@ final class NodeExport {
   }
 
   void abort(String failure) {
-    end(StepReply.newBuilder().setFailure(failure));
+    end(StepReply.newBuilder().setFailure(failure).setHasExportFailed(true));
   }
 
   private void fail(IOException failure) {

@@ -1,10 +1,11 @@
 package dev.mailrun.server.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.RowScan;
-import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.SlotRange;
@@ -15,9 +16,10 @@ import dev.mailrun.server.partition.StoredPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,15 @@ import org.jspecify.annotations.Nullable;
 final class PartitionExport {
   /** A restore spends a command and an entry of a set on each row, however small. */
   private static final int ROW_WEIGHT = 256;
+
+  /** The changed rows of a table that are read at once, in chunks. */
+  private static final int BUFFERED_CHUNKS = 8;
+
+  /**
+   * The bases that one scan copies. A wider range has longer extents in the record log, and a
+   * narrower base spares a restore the rows of other slots.
+   */
+  private static final int BASES_PER_SCAN = 4;
 
   /** The rows of one object. There may be none, so that no call takes long. */
   record Chunk(int partitionSlot, int index, WriteBatch rows) {
@@ -43,7 +54,7 @@ final class PartitionExport {
   private final StoredPartition stored;
   private final long sequence;
   private final BackupSettings.Limits limits;
-  private final List<Layer.Builder> layers = new ArrayList<>();
+  private final List<Layer> layers = new ArrayList<>();
 
   // Indexed by the offset of a slot in the partition.
   private final long[] baseSequences;
@@ -52,7 +63,12 @@ final class PartitionExport {
 
   private @Nullable ChangeReader changes;
   private @Nullable RowScan baseScan;
-  private NavigableSet<byte[]> changedKeys = Collections.emptyNavigableSet();
+  private @Nullable ChangedRowReader changedRows;
+
+  /** The unwritten rows of each base of {@link #baseScan}. */
+  private final NavigableMap<Integer, WriteBatch> baseRowsByFirstSlot = new TreeMap<>();
+
+  private int baseEndSlot;
   private int chunkCount;
   private int unchainedSlotCount;
   private int nextIncrementSlot;
@@ -104,7 +120,9 @@ final class PartitionExport {
   List<DueBase> listDueBases(long partitionBytes) {
     int slotCount =
         Math.clamp(
-            limits.baseBytes() * slots.size() / Math.max(1, partitionBytes), 1, slots.size());
+            BASES_PER_SCAN * limits.baseBytes() * slots.size() / Math.max(1, partitionBytes),
+            1,
+            slots.size());
     List<DueBase> due = new ArrayList<>();
     for (int start = 0, end; start < slots.size(); start = end) {
       end = start + 1;
@@ -132,40 +150,52 @@ final class PartitionExport {
     Arrays.fill(baseWeights, start, start + range.size(), 0);
     Arrays.fill(incrementWeights, start, start + range.size(), 0);
     baseScan = snapshot.scanRows(ChangeJournal.RUN_TABLES, range);
-    addLayer(range.firstSlot(), range.endSlot());
-    layers.getLast().setIsBase(true);
+    baseEndSlot = range.endSlot();
+    int slotCount = Math.ceilDiv(range.size(), BASES_PER_SCAN);
+    for (int slot = range.firstSlot(); slot < baseEndSlot; slot += slotCount) {
+      baseRowsByFirstSlot.put(slot, new WriteBatch());
+    }
   }
 
-  /** Returns null after the last rows of the base that has begun. */
+  /** Returns null after the last rows of the bases that have begun. */
   @Nullable Chunk readBaseChunk() {
-    var rows = new WriteBatch();
-    while (baseScan != null && rows.getSizeBytes() < limits.chunkBytes()) {
-      Mutation row = baseScan.readRow();
-      if (row == null) {
-        baseScan = null;
-      } else {
-        addRow(row, rows, baseWeights);
+    for (Mutation row; baseScan != null && (row = baseScan.readRow()) != null; ) {
+      Map.Entry<Integer, WriteBatch> base =
+          baseRowsByFirstSlot.floorEntry(RunKeys.decodeSlot(row.key()));
+      addRow(row, base.getValue(), baseWeights);
+      if (base.getValue().getSizeBytes() >= limits.chunkBytes()) {
+        baseRowsByFirstSlot.put(base.getKey(), new WriteBatch());
+        return createBaseChunk(base.getKey(), base.getValue());
       }
     }
-    return rows.getMutations().isEmpty() ? null : createChunk(rows);
+    baseScan = null;
+    while (!baseRowsByFirstSlot.isEmpty()) {
+      Map.Entry<Integer, WriteBatch> base = baseRowsByFirstSlot.pollFirstEntry();
+      if (!base.getValue().getMutations().isEmpty()) {
+        return createBaseChunk(base.getKey(), base.getValue());
+      }
+    }
+    return null;
+  }
+
+  private Chunk createBaseChunk(int firstSlot, WriteBatch rows) {
+    int endSlot = requireNonNullElse(baseRowsByFirstSlot.higherKey(firstSlot), baseEndSlot);
+    return createChunk(new SlotRange(firstSlot, endSlot), /* isBase= */ true, rows);
   }
 
   /** Returns null after the last changes. No base may begin before that. */
   @Nullable Chunk readIncrementChunk() {
-    if (changedKeys.isEmpty()) {
+    if (changedRows == null || !changedRows.hasRows()) {
+      changedRows = null;
       return collectKeys() ? Chunk.EMPTY : null;
     }
-    int firstSlot = ChangeReader.decodeSlot(changedKeys.getFirst());
-    int lastSlot = firstSlot;
     var rows = new WriteBatch();
-    while (!changedKeys.isEmpty() && rows.getSizeBytes() < limits.chunkBytes()) {
-      byte[] changedKey = changedKeys.removeFirst();
-      lastSlot = ChangeReader.decodeSlot(changedKey);
-      addRow(readChangedRow(changedKey), rows, incrementWeights);
+    while (changedRows.hasRows() && rows.getSizeBytes() < limits.chunkBytes()) {
+      addRow(changedRows.readRow(), rows, incrementWeights);
     }
-    // With a layer for each chunk, a restore reads only the chunks of the slots that it loads.
-    addLayer(firstSlot, lastSlot + 1);
-    return createChunk(rows);
+    int firstSlot = RunKeys.decodeSlot(rows.getMutations().getFirst().key());
+    int lastSlot = RunKeys.decodeSlot(rows.getMutations().getLast().key());
+    return createChunk(new SlotRange(firstSlot, lastSlot + 1), /* isBase= */ false, rows);
   }
 
   /** Returns false if no slot is left. */
@@ -179,8 +209,10 @@ final class PartitionExport {
     ChangeReader.ChangedKeys collected =
         changes.collectKeys(
             snapshot, new SlotRange(nextIncrementSlot, slots.endSlot()), limits.changedKeyCount());
-    changedKeys = collected.keys();
-    changedKeys.removeIf(key -> !needsIncrement(ChangeReader.decodeSlot(key)));
+    collected.keys().removeIf(key -> !needsIncrement(ChangeReader.decodeSlot(key)));
+    changedRows =
+        new ChangedRowReader(
+            snapshot, collected.keys(), (long) BUFFERED_CHUNKS * limits.chunkBytes());
     nextIncrementSlot = collected.endSlot();
     return true;
   }
@@ -189,33 +221,22 @@ final class PartitionExport {
     return baseSequences[slot - slots.firstSlot()] != 0;
   }
 
-  /** Returns the present value of a key, or its deletion. */
-  private Mutation readChangedRow(byte[] changedKey) {
-    Table table =
-        ChangeJournal.RUN_TABLES.stream()
-            .filter(candidate -> candidate.getFormatId() == changedKey[0])
-            .findFirst()
-            .orElseThrow();
-    byte[] key = Arrays.copyOfRange(changedKey, 1, changedKey.length);
-    byte[] value = snapshot.get(table, key);
-    return value == null && table == Table.RUNS
-        ? new Mutation(Table.ARCHIVED_RUNS, key, snapshot.get(Table.ARCHIVED_RUNS, key))
-        : new Mutation(table, key, value);
-  }
-
   private void addRow(Mutation row, WriteBatch rows, long[] weights) {
     rows.add(row);
     weights[RunKeys.decodeSlot(row.key()) - slots.firstSlot()] +=
         ROW_WEIGHT + row.key().length + row.length();
   }
 
-  private void addLayer(int firstSlot, int endSlot) {
+  /** With a layer for each chunk, a restore reads only the chunks of the slots that it loads. */
+  private Chunk createChunk(SlotRange range, boolean isBase, WriteBatch rows) {
     layers.add(
-        Layer.newBuilder().setFirstSlot(firstSlot).setEndSlot(endSlot).setFirstChunk(chunkCount));
-  }
-
-  private Chunk createChunk(WriteBatch rows) {
-    layers.getLast().setEndChunk(chunkCount + 1);
+        Layer.newBuilder()
+            .setFirstSlot(range.firstSlot())
+            .setEndSlot(range.endSlot())
+            .setFirstChunk(chunkCount)
+            .setEndChunk(chunkCount + 1)
+            .setIsBase(isBase)
+            .build());
     return new Chunk(slots.firstSlot(), chunkCount++, rows);
   }
 
@@ -230,7 +251,6 @@ final class PartitionExport {
     Arrays.stream(baseSequences).forEach(cut::addBaseSequences);
     Arrays.stream(baseWeights).forEach(cut::addBaseWeights);
     Arrays.stream(incrementWeights).forEach(cut::addIncrementWeights);
-    layers.stream().filter(layer -> layer.getEndChunk() > 0).forEach(cut::addLayers);
-    return cut.build();
+    return cut.addAllLayers(layers).build();
   }
 }

@@ -10,15 +10,19 @@ import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunRow;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.transport.client.ClusterClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one range of a backup, and submits its rows to their leaders. Only final values are
- * submitted, so a load may be repeated or overlap another. It is confined to the loop.
+ * submitted, so a load may be repeated or overlap another. Each partition of the range then records
+ * it, and a later load skips a range that all of them have. It is confined to the loop.
  */
 public final class RangeLoad {
   private static final long ROW_TIMEOUT_NANOS = SECONDS.toNanos(30);
@@ -27,6 +31,7 @@ public final class RangeLoad {
   private final BackupEnvironment environment;
   private final ClusterClient client;
   private final String backupId;
+  private final SlotRange range;
   private final boolean isVerifyOnly;
   private int pendingCount;
   private long runCount;
@@ -35,10 +40,15 @@ public final class RangeLoad {
   private @Nullable CommandResult refusal;
 
   RangeLoad(
-      BackupEnvironment environment, ClusterClient client, String backupId, boolean isVerifyOnly) {
+      BackupEnvironment environment,
+      ClusterClient client,
+      String backupId,
+      SlotRange range,
+      boolean isVerifyOnly) {
     this.environment = environment;
     this.client = client;
     this.backupId = backupId;
+    this.range = range;
     this.isVerifyOnly = isVerifyOnly;
   }
 
@@ -60,13 +70,65 @@ public final class RangeLoad {
   }
 
   void start(BackupEnvironment.Call<RangeReader> open) {
-    environment.execute(open, this::readRows, this::fail);
+    Runnable load = () -> environment.execute(open, this::readRows, this::fail);
+    if (isVerifyOnly) {
+      load.run();
+    } else {
+      skipIfRecorded(range.firstSlot(), load);
+    }
+  }
+
+  /** Asks the partitions from {@code slot} on, and runs {@code load} if one lacks the range. */
+  private void skipIfRecorded(int slot, Runnable load) {
+    submitRangeStep(
+        RestoreAction.RESTORE_ACTION_FIND_RANGE,
+        slot,
+        result -> {
+          if (!result.hasLoadedRange()) {
+            load.run();
+          } else if (result.getEndSlot() < range.endSlot()) {
+            skipIfRecorded(result.getEndSlot(), load);
+          } else {
+            runCount = result.getLoadedRange().getRunCount();
+            isDone = true;
+          }
+        });
+  }
+
+  private void recordRange(int slot) {
+    if (isVerifyOnly || slot >= range.endSlot()) {
+      isDone = true;
+    } else {
+      submitRangeStep(
+          RestoreAction.RESTORE_ACTION_RECORD_RANGE,
+          slot,
+          result -> recordRange(result.getEndSlot()));
+    }
+  }
+
+  private void submitRangeStep(RestoreAction action, int slot, Consumer<CommandResult> onSuccess) {
+    RestoreStep.Builder step = RestoreStep.newBuilder().setBackupId(backupId).setAction(action);
+    step.getRangeBuilder()
+        .setFirstSlot(range.firstSlot())
+        .setEndSlot(range.endSlot())
+        .setRunCount(runCount);
+    submitCommand(
+        Command.newBuilder().setRunId(Slots.findRunId(slot)).setRestore(step).build(),
+        environment.loop().getNanoTime() + ROW_TIMEOUT_NANOS,
+        result -> {
+          isDone = refusal != null;
+          if (!isDone) {
+            onSuccess.accept(result);
+          }
+        });
   }
 
   private void readRows(RangeReader reader) {
     environment.execute(
         () -> Optional.ofNullable(reader.readRows()),
-        rows -> rows.ifPresentOrElse(read -> loadRows(reader, read), () -> isDone = true),
+        rows ->
+            rows.ifPresentOrElse(
+                read -> loadRows(reader, read), () -> recordRange(range.firstSlot())),
         this::fail);
   }
 
@@ -90,11 +152,21 @@ public final class RangeLoad {
     for (RunRow row : rows) {
       Command command =
           Command.newBuilder().setRunId(row.getRunId()).setRestore(step.setRow(row)).build();
-      submitRow(reader, command, deadlineNanos);
+      submitCommand(
+          command,
+          deadlineNanos,
+          _ -> {
+            if (--pendingCount == 0) {
+              isDone = refusal != null;
+              if (!isDone) {
+                readRows(reader);
+              }
+            }
+          });
     }
   }
 
-  private void submitRow(RangeReader reader, Command command, long deadlineNanos) {
+  private void submitCommand(Command command, long deadlineNanos, Consumer<CommandResult> onEnd) {
     client.submit(
         command,
         ROW_TIMEOUT_NANOS,
@@ -102,18 +174,13 @@ public final class RangeLoad {
           if (Results.isRetryable(result) && environment.loop().getNanoTime() - deadlineNanos < 0) {
             environment
                 .loop()
-                .schedule(RETRY_DELAY_NANOS, () -> submitRow(reader, command, deadlineNanos));
+                .schedule(RETRY_DELAY_NANOS, () -> submitCommand(command, deadlineNanos, onEnd));
             return;
           }
           if (result.getCode() != ResultCode.RESULT_CODE_OK) {
             refusal = result;
           }
-          if (--pendingCount == 0) {
-            isDone = refusal != null;
-            if (!isDone) {
-              readRows(reader);
-            }
-          }
+          onEnd.accept(result);
         });
   }
 }

@@ -58,7 +58,7 @@ public final class RangeReader {
           for (int index = layer.getFirstChunk(); index < layer.getEndChunk(); index++) {
             String name =
                 BackupRepository.getChunkName(
-                    link.name().clusterId(), link.name().id(), link.partitionSlot(), index);
+                    link.name().clusterId(), link.exportId(), link.partitionSlot(), index);
             chunks.add(new ChunkReference(name, sequence, layer.getIsBase()));
           }
         }

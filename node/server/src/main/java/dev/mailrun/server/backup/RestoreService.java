@@ -1,5 +1,7 @@
 package dev.mailrun.server.backup;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.transport.client.ClusterClient;
 import java.io.IOException;
@@ -9,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lists the backups in a node's location, and loads their ranges. It is confined to the loop. */
 public final class RestoreService {
@@ -18,12 +22,16 @@ public final class RestoreService {
   /** Finished loads whose result nobody has fetched. */
   private static final int MAX_KEPT_LOADS = 64;
 
+  private static final long HOLD_RENEWAL_NANOS = MINUTES.toNanos(5);
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreService.class);
+
   private record LoadKey(BackupName name, SlotRange range, boolean isVerifyOnly) {}
 
   private final BackupEnvironment environment;
   private final ClusterClient client;
   private final Map<LoadKey, RangeLoad> loads = new LinkedHashMap<>();
   private @Nullable StoredBackup opened;
+  private long holdNanos;
   private int readCount;
 
   RestoreService(BackupEnvironment environment, ClusterClient client) {
@@ -35,12 +43,21 @@ public final class RestoreService {
     executeRead(environment.repository()::listRestorable, onSuccess, onFailure);
   }
 
-  /** Finds a restorable backup. The last one stays open, with its chain. */
+  /**
+   * Finds a restorable backup. The last one stays open, with its chain. Pruning spares a backup
+   * while calls for it continue.
+   */
   public void findBackup(
       String backupId,
       Consumer<Optional<StoredBackup>> onSuccess,
       Consumer<IOException> onFailure) {
+    long nowNanos = environment.loop().getNanoTime();
     if (opened != null && opened.getName().id().equals(backupId)) {
+      BackupName name = opened.getName();
+      if (nowNanos - holdNanos > HOLD_RENEWAL_NANOS) {
+        holdNanos = nowNanos;
+        executeRead(() -> tryWriteHold(name), _ -> {}, _ -> {});
+      }
       onSuccess.accept(Optional.of(opened));
       return;
     }
@@ -48,6 +65,7 @@ public final class RestoreService {
         () -> {
           for (BackupName name : environment.repository().listRestorable()) {
             if (name.id().equals(backupId)) {
+              tryWriteHold(name);
               return Optional.of(new StoredBackup(environment.repository(), name));
             }
           }
@@ -55,9 +73,24 @@ public final class RestoreService {
         },
         found -> {
           opened = found.orElse(opened);
+          holdNanos = found.isPresent() ? nowNanos : holdNanos;
           onSuccess.accept(found);
         },
         onFailure);
+  }
+
+  /** A restore must also work from a location that it can only read. */
+  private boolean tryWriteHold(BackupName name) {
+    try {
+      environment.repository().writeHold(name);
+      return true;
+    } catch (IOException e) {
+      LOG.warn(
+          "Backup {} is not protected from pruning: {}",
+          name.id(),
+          BackupEnvironment.describeFailure(e));
+      return false;
+    }
   }
 
   private <T> void executeRead(
@@ -102,7 +135,7 @@ public final class RestoreService {
     if (loads.size() >= MAX_KEPT_LOADS) {
       loads.values().removeIf(RangeLoad::isDone);
     }
-    load = new RangeLoad(environment, client, backup.getName().id(), isVerifyOnly);
+    load = new RangeLoad(environment, client, backup.getName().id(), range, isVerifyOnly);
     loads.put(key, load);
     load.start(() -> backup.openRange(range));
     return load;

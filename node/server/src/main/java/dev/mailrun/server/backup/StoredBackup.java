@@ -17,7 +17,7 @@ public final class StoredBackup {
   private static final long MAX_RANGE_WEIGHT = 1 << 30;
 
   /** The layers of one partition in one backup of the chain. */
-  record Link(BackupName name, int partitionSlot, List<Layer> layers) {}
+  record Link(BackupName name, String exportId, int partitionSlot, List<Layer> layers) {}
 
   private final BackupRepository repository;
   private final BackupName name;
@@ -93,7 +93,7 @@ public final class StoredBackup {
     for (Manifest read = manifest; ; read = repository.readManifest(current)) {
       for (PartitionCut cut : read.getPartitionsList()) {
         if (cut.getLayersCount() > 0) {
-          links.add(new Link(current, cut.getFirstSlot(), cut.getLayersList()));
+          links.add(new Link(current, read.getExportId(), cut.getFirstSlot(), cut.getLayersList()));
         }
       }
       if (current.getSequence() <= name.firstSequence()) {

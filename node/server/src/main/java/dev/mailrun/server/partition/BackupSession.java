@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * snapshot, having been committed by its sender before any snapshot, or after all snapshots. That
  * needs the same leaders throughout, so a change of leadership before the confirmation fails the
  * session. A failed or silent session closes itself.
+ *
+ * <p>A continuous backup follows the changes of leadership with {@link SessionLeaderships}. It
+ * calls {@link #takeSnapshotOf} and {@link #endBlocking}, which check none.
  */
 public final class BackupSession {
   /** Bounds how long a coordinator that died can block deliveries. */
@@ -115,7 +118,7 @@ public final class BackupSession {
                 (leadership, onDone) -> leadership.getReader().awaitCheckpoint(onDone),
                 stored -> {
                   if (stored) {
-                    openSnapshot(callback);
+                    openSnapshot(this::adoptSnapshot, callback);
                   } else {
                     callback.accept(false);
                   }
@@ -124,18 +127,33 @@ public final class BackupSession {
     gate.afterDrain(() -> context.loop().execute(checkpoint));
   }
 
-  private void openSnapshot(Consumer<Boolean> callback) {
+  /** Opens a view of {@code ranges} in the store as it is. */
+  public void takeSnapshotOf(List<SlotRange> ranges, Consumer<Boolean> callback) {
+    if (beginStep(State.BLOCKING)) {
+      openSnapshot(opened -> opened.restrictTo(ranges), callback);
+    } else {
+      callback.accept(false);
+    }
+  }
+
+  private void openSnapshot(Consumer<StateStore.Snapshot> prepare, Consumer<Boolean> callback) {
     context
         .scanExecutor()
         .execute(
             () -> {
               StateStore.Snapshot opened = context.store().openSnapshot();
-              context.loop().execute(() -> callback.accept(adoptSnapshot(opened)));
+              context
+                  .loop()
+                  .execute(
+                      () -> {
+                        snapshot = opened;
+                        prepare.accept(opened);
+                        callback.accept(endStep(State.SNAPSHOT_TAKEN));
+                      });
             });
   }
 
-  private boolean adoptSnapshot(StateStore.Snapshot opened) {
-    snapshot = opened;
+  private void adoptSnapshot(StateStore.Snapshot opened) {
     opened.restrictTo(slotRanges);
     for (int index = 0; index < leaderships.size(); index++) {
       exports.add(
@@ -147,7 +165,6 @@ public final class BackupSession {
         leaderships.stream()
             .flatMap(leader -> LastBuilds.streamCandidates(leader.getEngine().getBuilds()));
     lastBuilds = LastBuilds.selectLast(Stream.concat(loggedBuilds, attachedBuilds.stream()));
-    return endStep(State.SNAPSHOT_TAKEN);
   }
 
   /** Confirms that no other node has led the partitions until now, and unblocks deliveries. */
@@ -160,11 +177,23 @@ public final class BackupSession {
         (leadership, onDone) -> leadership.getReader().confirmLeadership(onDone),
         _ -> {
           if (endStep(State.CONFIRMED)) {
-            unblockDeliveries();
-            restartIdleTimeout();
+            endBlocking();
           }
           callback.accept(!isClosed());
         });
+  }
+
+  /** Unblocks the deliveries of a session that is not closed, and lets its snapshot be read. */
+  public void endBlocking() {
+    if (state == State.SNAPSHOT_TAKEN) {
+      state = State.CONFIRMED;
+    }
+    unblockDeliveries();
+    restartIdleTimeout();
+  }
+
+  public List<SourceBuild> getAttachedBuilds() {
+    return attachedBuilds;
   }
 
   /**

@@ -67,6 +67,31 @@ final class BackupRepositoryTest {
   }
 
   @Test
+  void holdKeepsAChainForAnHourOfBackupsAfterItsLastRenewal() throws IOException {
+    writeBackup(CLUSTER_ID, 1, 1, true);
+    writeBackup(CLUSTER_ID, 2, 1, true);
+    BackupName restored = repository.listRestorable().getLast();
+    repository.writeHold(restored);
+    writeAndPruneAtMinute(3, 50);
+    repository.writeHold(restored);
+    writeAndPruneAtMinute(4, 100);
+    assertThat(listSequences()).containsExactly(1L, 2L, 3L, 4L);
+
+    writeAndPruneAtMinute(5, 120);
+
+    assertThat(listSequences()).containsExactly(5L);
+    assertThat(new DirectoryStore(directory, 0).listObjects("holds", 10)).isEmpty();
+  }
+
+  private void writeAndPruneAtMinute(long sequence, int minute) throws IOException {
+    long time = Duration.ofMinutes(minute).toMillis();
+    repository.writeManifest(
+        new BackupName(CLUSTER_ID, BackupName.createId(sequence, 0), time, time, sequence, true),
+        Manifest.getDefaultInstance());
+    repository.pruneBackups(CLUSTER_ID, Duration.ZERO, Duration.ofHours(1));
+  }
+
+  @Test
   void intactObjectUnderAnotherNameIsCorrupt() throws IOException {
     repository.writeChunk("data/a", new WriteBatch());
     Files.copy(directory.resolve("data/a"), directory.resolve("data/b"));

@@ -44,6 +44,7 @@ public final class BackupChecker {
   private final LongSupplier oldestRetainedTime;
   private final BiConsumer<StoredBackup, List<RunRow>> publicationListener;
   private final Map<Checkpoint, Set<RunRow>> rowsByCheckpoint = new HashMap<>();
+  private final Set<String> publishedExportIds = new HashSet<>();
   private final Set<BackupName> checkedNames = new LinkedHashSet<>();
 
   public BackupChecker(
@@ -93,6 +94,11 @@ public final class BackupChecker {
     }
   }
 
+  /** Returns the exports in the manifests that have been written, also in partial ones. */
+  public Set<String> listPublishedExportIds() {
+    return publishedExportIds;
+  }
+
   private void checkPruning() {
     List<BackupName> names = listRestorable();
     for (BackupName name : checkedNames) {
@@ -105,7 +111,13 @@ public final class BackupChecker {
   }
 
   private void onWrite(String objectName) {
-    if (objectName.startsWith("manifests/")) {
+    BackupName written = BackupName.parse(objectName);
+    if (written != null) {
+      try {
+        publishedExportIds.add(new StoredBackup(repository, written).getManifest().getExportId());
+      } catch (IOException e) {
+        throw new Violation("backup", written + " cannot be read", e);
+      }
       listRestorable().stream().filter(checkedNames::add).forEach(this::checkBackup);
     }
   }

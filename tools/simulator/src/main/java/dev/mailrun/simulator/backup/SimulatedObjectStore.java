@@ -16,6 +16,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private Consumer<String> writeListener = _ -> {};
   private Runnable deletionListener = () -> {};
   private double failureProbability;
+  private long chunkReadCount;
 
   public SimulatedObjectStore(SplittableRandom random) {
     this(new TreeMap<>(), random);
@@ -40,8 +41,20 @@ public final class SimulatedObjectStore implements ObjectStore {
     failureProbability = probability;
   }
 
+  public long getChunkReadCount() {
+    return chunkReadCount;
+  }
+
+  public void addWriteListener(Consumer<String> onWrite) {
+    writeListener = writeListener.andThen(onWrite);
+  }
+
+  public static boolean isChunk(String name) {
+    return name.startsWith("data/") && !name.endsWith("/marker");
+  }
+
   void setListeners(Consumer<String> onWrite, Runnable onDeletion) {
-    writeListener = onWrite;
+    addWriteListener(onWrite);
     deletionListener = onDeletion;
   }
 
@@ -56,6 +69,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public byte @Nullable [] getObject(String name) throws IOException {
     drawFailure();
+    chunkReadCount += isChunk(name) ? 1 : 0;
     return objects.get(name);
   }
 

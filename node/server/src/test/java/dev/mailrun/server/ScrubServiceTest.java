@@ -1,0 +1,63 @@
+package dev.mailrun.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.transport.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ScrubServiceTest {
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final List<Integer> stoppedIndexes = new ArrayList<>();
+  private boolean isDamaged;
+  private boolean arePeersFit;
+
+  @Test
+  void damagedNodesStopOneAtATimeAndOnlyWhileTheirPeersAreFit() {
+    ScrubService first = startService(0);
+    startService(1);
+    loop.advance(SECONDS.toNanos(10));
+    assertThat(first.getVerifiedBytes()).isEqualTo(10 << 20);
+    assertThat(first.hasFoundDamage()).isFalse();
+
+    isDamaged = true;
+    loop.advance(SECONDS.toNanos(600));
+    assertThat(first.hasFoundDamage()).isTrue();
+    assertThat(stoppedIndexes).isEmpty();
+
+    arePeersFit = true;
+    loop.advance(SECONDS.toNanos(600));
+    assertThat(stoppedIndexes).containsExactly(0);
+
+    arePeersFit = true;
+    loop.advance(SECONDS.toNanos(600));
+    assertThat(stoppedIndexes).containsExactly(0, 1);
+  }
+
+  private ScrubService startService(int nodeIndex) {
+    var service =
+        new ScrubService(
+            loop,
+            loop,
+            this::verifyBlocks,
+            new ScrubService.Redundancy(() -> arePeersFit, () -> nodeIndex),
+            failure -> {
+              assertThat(failure).isInstanceOf(CorruptionException.class);
+              stoppedIndexes.add(nodeIndex);
+              // Peers forget a silent node's report after 3 s.
+              loop.schedule(SECONDS.toNanos(3), () -> arePeersFit = false);
+            });
+    service.scheduleStep();
+    return service;
+  }
+
+  private long verifyBlocks(int maxBytes) {
+    if (isDamaged) {
+      throw new CorruptionException("archive/1.runs is damaged at offset 0");
+    }
+    return maxBytes;
+  }
+}
