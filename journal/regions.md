@@ -78,3 +78,19 @@ I have not separated the share of the shared cores from that of the distance.
 **Question.** With real TCP over round trips of 20, 60 and 70 ms, is the ack p99 at most 150 ms at thousands of sends a second, also while the replication factor rises to 5,
 and do sends resume within 10 s when the leaders' region is cut off? The development machine's kernel cannot delay packets, and its proxy has no TCP windows.
 The smallest cluster has two nodes in each region, a machine for workers in two of them, and a generator.
+
+### Result, at 6de41e81
+
+Nine machines for 15 minutes, 6 core-hours. The servers had `--region` and credentials, and `cluster placement --leader-regions east,central`.
+
+```sh
+mailrun bench --addresses ... --workload short --runs 100000 --skew 0 --rate 6000 --warmup 70s --duration 230s \
+  --split-at 40s,110s,120s,170s --check-after 5s
+```
+
+The factor was raised at 40 s. East was cut off from 109 s to 169 s, and the change had not settled by then; it had at 219 s. [docs/regions.md](../docs/regions.md#latency)
+has the phases. All 576,274 runs were right. During the outage, a commit needs the 70 ms to west, which explains the median but not the p99. I did not isolate that.
+
+`mailrun verify record --scale 0.3` then ran for 210 s with five replicas, through a cut of east for 40 s and one of west for 25 s. Among 54,147 runs, P1 to P8 and every other
+promise held: the longest send took 2.0 s, the latest timeout 1.9 s, and timeouts without a fault 94 ms at p99. The check still failed on `ZONE_RETURN`, with a p99 of 140 ms.
+`verify check` has only the limit of one region, 100 ms; the target across regions is 150 ms.

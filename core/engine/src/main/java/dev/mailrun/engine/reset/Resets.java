@@ -15,7 +15,6 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.engine.send.DelayedAttempts;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.ResetRun;

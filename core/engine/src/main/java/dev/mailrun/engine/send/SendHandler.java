@@ -20,6 +20,7 @@ import dev.mailrun.engine.key.KeyReferences;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.reset.DelayedAttempts;
 import dev.mailrun.engine.start.RunStarts;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;

@@ -6,7 +6,7 @@ import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.item.CodecMarks;
-import dev.mailrun.engine.send.DelayedAttempts;
+import dev.mailrun.engine.reset.DelayedAttempts;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;

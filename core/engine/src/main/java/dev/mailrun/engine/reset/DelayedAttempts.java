@@ -1,4 +1,4 @@
-package dev.mailrun.engine.send;
+package dev.mailrun.engine.reset;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
@@ -23,7 +23,8 @@ public final class DelayedAttempts {
   private DelayedAttempts() {}
 
   /** Returns whether the record has changed. An outbox's attempts have the delivery fence. */
-  static boolean recordRefusal(Run run, SendEvent send, CommandResult result, LogContext context) {
+  public static boolean recordRefusal(
+      Run run, SendEvent send, CommandResult result, LogContext context) {
     boolean isClosed =
         result.getCode() == RESULT_CODE_RUN_CLOSED || result.getCode() == RESULT_CODE_EVENT_CLOSED;
     boolean mayReopen =
@@ -43,7 +44,7 @@ public final class DelayedAttempts {
   }
 
   /** Returns for how long a refused send can still arrive, or 0. */
-  public static long getRemainingMillis(Run run, LogContext context) {
+  static long getRemainingMillis(Run run, LogContext context) {
     RunRecord.Builder adjusted = run.record.clone();
     context.clock().adjustCopy(adjusted);
     return Math.max(0, adjusted.getReset().getDoubtEndTime() - context.now());
