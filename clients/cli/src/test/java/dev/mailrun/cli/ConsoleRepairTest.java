@@ -413,6 +413,28 @@ final class ConsoleRepairTest extends SdkTestBase {
   }
 
   @Test
+  void erasesARunAndThenTheOthersOfASearch() throws Exception {
+    startRuns("erase", "shipment", PLAIN, 3, RunState.FAILED);
+    openPage("#/run?id=erase-0");
+    browser.clickLabel("main", "Erase");
+    browser.waitForText("dialog button:disabled", "Erase run");
+    assertThat(countRuns("erase", RunState.FAILED)).isEqualTo(3);
+    browser.clickElement(".confirmation input");
+    browser.clickLabel("dialog", "Erase run");
+    browser.waitForText(".footer", "were erased");
+    assertThat(browser.readTexts("main")).noneMatch(text -> text.contains("No carrier"));
+
+    openPage("#/runs?label=test:erase");
+    startDryRun("Erase");
+    browser.clickElement(".confirmation input");
+    assertThat(countRuns("erase", RunState.FAILED)).isEqualTo(2);
+    browser.clickLabel("dialog", "Erase 2 runs");
+
+    browser.waitForText(".summary", "Changed runs: 2. Done");
+    assertThat(countRuns("erase", RunState.FAILED)).isZero();
+  }
+
+  @Test
   void cancellingAParkedRunSaysThatItStaysParked() throws Exception {
     startRuns("crashed", "crashing", 0, 1, RunState.PARKED);
     openPage("#/run?id=crashed-0");

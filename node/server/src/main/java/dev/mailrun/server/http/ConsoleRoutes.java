@@ -22,6 +22,7 @@ final class ConsoleRoutes {
           "dead-letters",
           "dialog",
           "dom",
+          "erase",
           "format",
           "health",
           "key",

@@ -4,6 +4,7 @@ import {encodeHeaderValue, postJson, requestJson} from './api.js';
 import {createDeadLetterDetail} from './dead-letter-detail.js';
 import {createCheckbox, createInput, openDialog} from './dialog.js';
 import {createButton, createElement, createField, createName} from './dom.js';
+import {createEraseButton} from './erase.js';
 import {createResetButton} from './reset.js';
 
 export const CANCEL_EXPLANATION =
@@ -42,7 +43,10 @@ export function createRunActions(run, reload) {
     submit: () => postJson([...path, 'resume']).then(describeOutcome),
   };
   return run.closedAt != null
-    ? [run.status === 'failed' && createResetButton(run, reload)]
+    ? run.erasedAt == null && [
+        run.status === 'failed' && createResetButton(run, reload),
+        createEraseButton(run, reload),
+      ]
     : [
         createButton('Send event', () => openSendDialog(run, reload), 'primary'),
         (run.status === 'parked' || Boolean(run.openWait?.retriedStep)) &&

@@ -80,8 +80,12 @@ function throwNoAnswer(method = 'GET') {
 }
 
 export function postJson(segments, fields = {}) {
+  return sendJson('POST', segments, fields);
+}
+
+export function sendJson(method, segments, fields) {
   const headers = {'Content-Type': 'application/json'};
-  return requestJson(segments, {method: 'POST', headers, body: JSON.stringify(fields)});
+  return requestJson(segments, {method, headers, body: JSON.stringify(fields)});
 }
 
 /** Returns the byte string that makes fetch send `text` as UTF-8 in a header. */

@@ -5,6 +5,7 @@ import {applyBatch, visitRuns} from './bulk-operation.js';
 import {BulkSummary} from './bulk-summary.js';
 import {createInput, openDryRunDialog} from './dialog.js';
 import {createButton, createDefinitions, createElement, showNotice} from './dom.js';
+import {createEraseBody, ERASE_ACKNOWLEDGEMENT, ERASE_EXPLANATION} from './erase.js';
 import {formatCount, formatNumber} from './format.js';
 import {
   createResetBody,
@@ -67,6 +68,16 @@ const ACTIONS = [
     label: 'Terminate',
     path: 'terminate',
     explanation: TERMINATE_EXPLANATION,
+    style: 'danger',
+  },
+  {
+    label: 'Erase',
+    path: 'erase',
+    statuses: ['completed', 'failed', 'cancelled'],
+    explanation: ERASE_EXPLANATION,
+    acknowledgement: ERASE_ACKNOWLEDGEMENT,
+    createBody: (values, run) => createEraseBody(run),
+    hasDryRun: true,
     style: 'danger',
   },
 ].map((action) => ({
@@ -151,7 +162,7 @@ async function offerAction(operation, steps) {
     steps.output.append(
       steps.confirm(
         values.force ? `Force reset of ${runs}` : `${action.verb} ${runs}`,
-        values.force && FORCE_ACKNOWLEDGEMENT,
+        values.force ? FORCE_ACKNOWLEDGEMENT : action.acknowledgement,
         () => applyAction(operation, selectedKeys, steps),
       ),
     );

@@ -61,7 +61,7 @@ export function openDialog({title, explanation, fields = [], submitLabel, submit
  * - `steps.confirm(label, acknowledgement, change)` returns the button, which needs a checkbox
  *   first if there is an acknowledgement. A notice that `change` returns closes the dialog.
  */
-export function openDryRunDialog({title, explanation, fields, startDryRun}, reload) {
+export function openDryRunDialog({title, explanation, fields, startsAtOnce, startDryRun}, reload) {
   const result = createElement('div.result');
   const fieldset = createElement('fieldset', {}, fields);
   const submitButton = createElement('button', {}, 'Dry run');
@@ -112,7 +112,9 @@ export function openDryRunDialog({title, explanation, fields, startDryRun}, relo
     }
   });
   showDialog(dialog);
-  return dialog;
+  if (startsAtOnce) {
+    submitButton.click();
+  }
 }
 
 function createConfirmation(label, acknowledgement, onconfirm) {

@@ -39,6 +39,7 @@ export function createResetButton(run, reload) {
   const dialog = {
     title: ['Reset ', createName(run.runId)],
     explanation: RESET_EXPLANATION,
+    startsAtOnce: true,
     startDryRun: (values, steps) => offerReset(run, values, steps),
   };
   return createButton('Reset', () => {
@@ -47,9 +48,7 @@ export function createResetButton(run, reload) {
       min: 0,
       placeholder: 'The failed step',
     });
-    openDryRunDialog({...dialog, fields: [position, ...createResetFields()]}, reload)
-      .querySelector('form')
-      .requestSubmit();
+    openDryRunDialog({...dialog, fields: [position, ...createResetFields()]}, reload);
   });
 }
 

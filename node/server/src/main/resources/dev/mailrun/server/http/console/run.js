@@ -143,6 +143,7 @@ function createDetails(run) {
     ['Labels', labels.length > 0 && labels],
     ['Started', formatTime(run.startedAt)],
     ['Closed', formatTime(run.closedAt)],
+    ['Erased', formatTime(run.erasedAt)],
     ['Waiting', run.openWait && describeWait(run.openWait)],
     ['Cancellation', run.cancelRequested && 'Requested'],
     ['Timeouts', holds.length > 0 && `held for ${holds.join(' and ')}`],

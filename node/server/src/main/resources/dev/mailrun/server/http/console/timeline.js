@@ -145,6 +145,9 @@ function removeLaterOutcome(run, entry) {
 }
 
 function describeOmissions(run) {
+  if (run.erasedAt != null) {
+    return 'The history and the payloads were erased.';
+  }
   if (run.historyPurged) {
     return 'The history has passed its retention.';
   }
@@ -202,7 +205,7 @@ function describeEvent(run, event, entries, reload) {
           `Late: ${formatDuration(event.acceptedAt - missedWait.deadline)} after the deadline`,
         ),
       event.cause != null && createDeadLetterDetail(event),
-      createEventPayload(run.runId, event.sequence),
+      run.erasedAt == null && createEventPayload(run.runId, event.sequence),
       state === 'dead_letter' && createDeadLetterActions(run.runId, event, reload),
     ],
   };
