@@ -24,6 +24,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Batches of children](child-batches.md)
 - [Replies, event deadlines and stopping children](replies.md)
 - [Reset, parking on failure, and bulk commands](reset.md)
+- [Erasure](erasure.md)
 - [Resets and bulk actions in the console](console-repair.md)
 - [Replay and suspension](replay-and-suspension.md)
 - [Recorded scopes and loop state](recorded-scopes.md)

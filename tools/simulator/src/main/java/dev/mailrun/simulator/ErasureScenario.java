@@ -50,7 +50,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Runs with markers in all their data close, and most are erased while nodes fail and partitions
+ * Runs with markers in all their data close, and some are erased while nodes fail and partitions
  * split and move. No read may then return a marker, and after the erasure timeout no disk of a
  * running node may have one. The other runs must keep theirs.
  */
@@ -81,7 +81,8 @@ final class ErasureScenario {
         IntStream.range(0, RUN_COUNT)
             .mapToObj(index -> new MarkedRun(index, index % 4 == 0 ? 12 : 1, index % 2 == 1))
             .toList();
-    erasedRuns = runs.subList(0, RUN_COUNT - 2);
+    // A single erasure reaches no node that has only had its partition earlier.
+    erasedRuns = runs.subList(0, random.nextInt(3) == 0 ? 1 : RUN_COUNT - 2);
   }
 
   static ClusterShape drawShape(RandomGenerator random) {
