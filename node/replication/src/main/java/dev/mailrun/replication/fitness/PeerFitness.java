@@ -151,6 +151,10 @@ public final class PeerFitness {
         && getReport(nodeId).getFitness() == Fitness.FITNESS_FIT.getNumber();
   }
 
+  public boolean isSlow(int nodeId) {
+    return getReport(nodeId).getFitness() == Fitness.FITNESS_SLOW_VALUE;
+  }
+
   /** Returns false on a node that is alone or cut off. */
   public boolean hasReports() {
     return !peersById.isEmpty();

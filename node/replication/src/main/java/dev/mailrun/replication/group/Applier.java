@@ -325,7 +325,7 @@ public final class Applier implements Replica {
 
   /** Makes a follower execute every entry that arrives before {@code endNanos}. */
   public void executeUntil(long endNanos) {
-    executeUntilNanos = endNanos;
+    executeUntilNanos = endNanos - executeUntilNanos > 0 ? endNanos : executeUntilNanos;
   }
 
   public boolean prepareLeadership() {

@@ -9,6 +9,7 @@ import dev.mailrun.replication.fitness.PeerFitness;
 import dev.mailrun.replication.fitness.RelapseBackoff;
 import dev.mailrun.replication.fitness.SlownessDetector;
 import dev.mailrun.replication.fitness.Successors;
+import dev.mailrun.replication.group.Applier;
 import dev.mailrun.replication.group.Group;
 import dev.mailrun.replication.group.GroupTable;
 import dev.mailrun.replication.group.HostContext;
@@ -41,6 +42,9 @@ final class FitnessMonitor {
 
   /** Lets peers report an impairment that all nodes share before any of them acts on it. */
   private static final int CONFIRMATION_TICKS = 3;
+
+  /** The age that a follower's reported progress can have, without the round trip. */
+  private static final int REPORT_TICKS = 2;
 
   /** Peers that are younger than this lead no better than a node that is still warming up. */
   private static final int COLD_TICKS = 150;
@@ -75,6 +79,9 @@ final class FitnessMonitor {
 
   /** The mean or the last sample, if higher, so that peers know of a common slowdown at once. */
   private long latencyMicros;
+
+  /** The longest time for which a committed entry of a led group has waited. */
+  private long applyMicros;
 
   private long peerLatencyMicros;
   private long tickCount;
@@ -119,6 +126,9 @@ final class FitnessMonitor {
     } else {
       setFitness(recovery.isActive(tickCount) ? Fitness.FITNESS_RECOVERING : Fitness.FITNESS_FIT);
     }
+    if (impairment == Fitness.FITNESS_FIT) {
+      prepareSuccession();
+    }
     if (!catchingUp && !inputs.isWarmingUp()) {
       peers.computeMedianPeakLatencyMicros().ifPresent(this::measureCapacity);
     }
@@ -147,7 +157,7 @@ final class FitnessMonitor {
     long pathMicros =
         peers.computeMedianLinkLatencyMicros()
             + (writer.getSyncLatencyNanos() + inputs.pollReadLatencyNanos()) / 1_000;
-    long applyMicros =
+    applyMicros =
         tickMicros
             * ledGroups.stream().mapToInt(group -> group.applyDelay.getTickCount()).max().orElse(0);
     long sampleMicros = Math.max(pathMicros, applyMicros);
@@ -156,12 +166,12 @@ final class FitnessMonitor {
     latencyMicros = Math.max(meanLatencyMicros, sampleMicros);
     long maxApplyMicros = peers.haveSpareCpu() ? STALL_MICROS : BUSY_APPLY_STALL_MICROS;
     return slowness.addSample(
-        computeLimitRatio(pathMicros, applyMicros),
+        computeLimitRatio(pathMicros),
         pathMicros >= STALL_MICROS || applyMicros >= maxApplyMicros,
         peers.canTakeLoad());
   }
 
-  private double computeLimitRatio(long pathMicros, long applyMicros) {
+  private double computeLimitRatio(long pathMicros) {
     if (!peers.hasReports()) {
       return (double) Math.max(pathMicros, applyMicros) / STALL_MICROS;
     }
@@ -216,7 +226,34 @@ final class FitnessMonitor {
     for (Group group : ledGroups) {
       if (abandonsSnapshots || !group.isSendingSnapshot()) {
         Successors.transferLeadership(
-            Objects.requireNonNull(group.getLeader()), peers, leastFitness);
+            Objects.requireNonNull(group.getLeader()),
+            peers,
+            leastFitness,
+            nodeId -> canServe(group, nodeId));
+      }
+    }
+  }
+
+  /**
+   * A successor serves only after it has applied the log, so one that would inherit a backlog gains
+   * nothing. Its report takes a round trip, which is not worth waiting for with a shorter backlog.
+   */
+  private boolean canServe(Group group, int nodeId) {
+    long roundTripMicros = peers.getRoundTripMicros(nodeId);
+    return fitness != Fitness.FITNESS_SLOW
+        || applyMicros <= roundTripMicros
+        || group.handover.hasApplied(nodeId, REPORT_TICKS + roundTripMicros / tickMicros);
+  }
+
+  /** Executes the logs of slow leaders, unless this node has a backlog of its own. */
+  private void prepareSuccession() {
+    if (applyMicros > REPORT_TICKS * tickMicros) {
+      return;
+    }
+    for (Group group : groups.values()) {
+      Applier applier = group.getApplier();
+      if (applier != null && peers.isSlow(group.getLeaderId())) {
+        applier.executeUntil(context.getNanoTime() + 1_000 * REPORT_TICKS * tickMicros);
       }
     }
   }

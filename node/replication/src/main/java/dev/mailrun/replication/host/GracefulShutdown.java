@@ -75,7 +75,7 @@ final class GracefulShutdown {
       }
       if (raft.isLeader()) {
         if (Successors.transferLeadership(
-            raft, context.peers.fitness, Fitness.FITNESS_NO_CLIENTS)) {
+            raft, context.peers.fitness, Fitness.FITNESS_NO_CLIENTS, _ -> true)) {
           awaitedGroupIds.add(group.id);
         } else {
           awaitedGroupIds.remove(group.id);
