@@ -2,7 +2,9 @@ package dev.mailrun.simulator;
 
 import static dev.mailrun.simulator.runtime.SimulatedNetwork.REGION_NAMES;
 
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.wire.ChangePlacementRequest;
+import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.ClusterShape;
 import dev.mailrun.simulator.cluster.Gateway;
@@ -96,6 +98,9 @@ final class RegionScenarios {
           scenario.waitUntilSettled();
           // Faults remove nodes, which can leave too few of them.
           if (scenario.cluster.getNodes().stream().allMatch(SimulatedNode::isServing)) {
+            // The wait for the placement ends at once while fewer nodes than the factor are active.
+            scenario.waitUntilNodesAreActive();
+            scenario.waitUntilSettled();
             scenario.checkVoters(factor);
           }
         });
@@ -134,6 +139,18 @@ final class RegionScenarios {
 
   private void waitUntilSettled() {
     new Auditor(cluster, simulation.history).waitUntilPlacementSettles();
+  }
+
+  private void waitUntilNodesAreActive() {
+    cluster.waitUntil(
+        "every node is active in its own map",
+        () -> cluster.getNodes().stream().allMatch(RegionScenarios::isActive),
+        Simulation.PROGRESS_TIMEOUT);
+  }
+
+  private static boolean isActive(SimulatedNode node) {
+    ClusterMap map = Objects.requireNonNull(node.getMember()).getMap();
+    return map != null && new Topology(map).isAlive(node.getLastNodeId());
   }
 
   private ReplicaStatus waitForResizingGroup() {
