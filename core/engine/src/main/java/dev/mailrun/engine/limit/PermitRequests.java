@@ -8,6 +8,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PermitRequest;
+import dev.mailrun.protocol.StepFailures;
 import dev.mailrun.protocol.StepLimit;
 import dev.mailrun.protocol.StepLimits;
 import java.util.List;
@@ -66,6 +67,14 @@ public final class PermitRequests {
   public static boolean usesPermit(CommitTask commit) {
     return commit.getEndCase() != CommitTask.EndCase.END_NOT_SET
         || !commit.getEntriesList().stream().allMatch(HistoryEntry::hasMarker);
+  }
+
+  /** Returns whether the task of {@code commit} has left a permit unused, if it had one. */
+  public static boolean returnsPermit(CommitTask commit) {
+    return (commit.hasPermitRequest() && !usesPermit(commit))
+        || commit.getEntriesList().stream()
+            .map(entry -> entry.getStep().getFailure().getType())
+            .anyMatch(StepFailures.WITHDRAWAL_TYPE::equals);
   }
 
   /** A cancelled step does not start, and so needs no permit. */

@@ -3,10 +3,12 @@ package dev.mailrun.server.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.protocol.AwaitedCommits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.TaskToken;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,12 @@ final class Assignment {
 
   /** Of a concurrency limit, until the task has recorded its step. */
   LimitQueue.@Nullable HeldPermits heldPermits;
+
+  /** Of a rate limit, until the task has recorded an attempt. */
+  @Nullable Permit ratePermit;
+
+  /** When the worker reported that {@link #ratePermit} has started no attempt. */
+  OptionalLong permitReturnNanos = OptionalLong.empty();
 
   /** Whether the task was released or lost before its first command. */
   boolean wasAbandoned;
@@ -115,6 +123,17 @@ final class Assignment {
     if (heldPermits != null) {
       heldPermits.release();
       heldPermits = null;
+    }
+  }
+
+  void trackRatePermit(CommitTask commit, long nowNanos) {
+    if (ratePermit == null || permitReturnNanos.isPresent()) {
+      return;
+    }
+    if (PermitRequests.returnsPermit(commit)) {
+      permitReturnNanos = OptionalLong.of(nowNanos);
+    } else if (PermitRequests.usesPermit(commit)) {
+      ratePermit = null;
     }
   }
 

@@ -204,6 +204,7 @@ final class AssignmentTable {
     } else {
       transition(assignment, State.COMMITTING);
       assignment.build.onCommand(command);
+      assignment.trackRatePermit(command.getCommit(), getNanoTime());
       CommitSummary commit = CommitSummary.of(worker, request);
       boolean usesPermits =
           assignment.heldPermits != null && PermitRequests.usesPermit(command.getCommit());

@@ -15,10 +15,12 @@ import dev.mailrun.protocol.StepLimit;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.server.limit.LimitScans;
 import dev.mailrun.server.limit.PermitClient;
+import dev.mailrun.server.limit.PermitTiming;
 import dev.mailrun.server.limit.QueuedRun;
 import dev.mailrun.server.partition.CommandRouter;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.PartitionContext;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,6 +55,7 @@ final class LimitDispatcher {
   private final Supplier<CommandRouter> commandRouter;
   private final int queueCapacity;
   private final Map<String, LimitQueue> queuesByName = new LinkedHashMap<>();
+  private final Map<String, PermitTiming> timingsByQueueName = new HashMap<>();
   private final Set<LimitQueue> queuesToPoll = new LinkedHashSet<>();
 
   /** Whether the index may have a queue that is not in {@link #queuesByName}. */
@@ -193,11 +196,33 @@ final class LimitDispatcher {
     }
   }
 
-  PermitClient createClient(StepLimit limit, Runnable onChange) {
+  PermitClient createClient(String queueName, StepLimit limit, Runnable onChange) {
     TaskToken token = assignments.createToken();
     String requesterId = token.getPartitionId() + "/" + token.getTerm() + "/" + token.getCounter();
     return new PermitClient(
-        leadership.getContext().loop(), commandRouter.get(), requesterId, limit, onChange);
+        leadership.getContext().loop(),
+        commandRouter.get(),
+        requesterId,
+        limit,
+        getTiming(queueName),
+        onChange);
+  }
+
+  private PermitTiming getTiming(String queueName) {
+    PermitTiming timing = timingsByQueueName.computeIfAbsent(queueName, _ -> new PermitTiming());
+    if (timingsByQueueName.size() > 2 * MAX_QUEUES) {
+      timingsByQueueName.keySet().removeIf(name -> !queuesByName.containsKey(name));
+    }
+    return timing;
+  }
+
+  /** Lets later permits last longer, if that of {@code assignment} has expired before its step. */
+  void onTaskEnded(Assignment assignment) {
+    Permit permit = assignment.ratePermit;
+    if (permit != null && assignment.permitReturnNanos.isPresent()) {
+      getTiming(LimitIndex.formatQueueName(permit.getLimitsList().getLast(), assignment.workflow))
+          .recordMiss(permit, assignment.permitReturnNanos.getAsLong(), getNanoTime());
+    }
   }
 
   /** Returns whether {@code run} still has {@code entry}, and no task. */
@@ -281,7 +306,9 @@ final class LimitDispatcher {
           if (worker == null) {
             returnWaiter(waiter);
           } else {
-            assignments.assign(waiter.run, worker, permit).heldPermits = waiter.heldPermits;
+            Assignment assignment = assignments.assign(waiter.run, worker, permit);
+            assignment.heldPermits = waiter.heldPermits;
+            assignment.ratePermit = permit.hasExpiresAtNanos() ? permit : null;
           }
         });
   }

@@ -102,7 +102,7 @@ final class LimitQueue {
     StepLimit limit = request.getLimits(limitIndex);
     if (client == null) {
       workflow = run.getWorkflow();
-      client = dispatcher.createClient(limit, this::requestPoll);
+      client = dispatcher.createClient(name, limit, this::requestPoll);
     }
     // After a correction of cluster time, the request may seem to be from the future.
     client.recordValue(limit, Math.min(request.getRequestedAt(), leadership.getClusterTime()));

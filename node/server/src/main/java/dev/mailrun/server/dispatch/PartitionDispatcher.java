@@ -147,6 +147,7 @@ final class PartitionDispatcher implements Leadership.Service {
   }
 
   private void requeue(Assignment assignment) {
+    limits.onTaskEnded(assignment);
     // A run that has made progress was released to let others pass, and so queues behind them.
     boolean wasReleased =
         assignment.wasAbandoned

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -27,22 +26,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class LimitLedger {
   /** How far ahead start times are issued, so that requesters need few round trips. */
-  static final long HORIZON_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MIN_HORIZON_NANOS = MILLISECONDS.toNanos(250);
+
+  /** The horizon for the most distant requesters. A new leader must assume it. */
+  static final long MAX_HORIZON_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long HORIZON_MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
   /** A requester that is silent for this long loses its permits. It outlasts a failover. */
   static final long REQUESTER_LEASE_NANOS = SECONDS.toNanos(5);
 
   static final long MAX_POLL_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Attempts whose start times are this far apart cannot start within one second. */
-  private static final long INDEPENDENT_START_NANOS = MILLISECONDS.toNanos(1_200);
-
   /** Keeps the meters of an idle limit for at least one scrape. */
   private static final long IDLE_RETENTION_NANOS = SECONDS.toNanos(60);
 
   /** Receives the outcome of one request, exactly once. */
   interface Responder {
-    /** {@code grant} lacks only the status and the elapsed time. */
+    /** {@code grant} lacks only the status and the durations. */
     void respond(PermitGrant.Builder grant);
   }
 
@@ -76,9 +77,16 @@ final class LimitLedger {
 
   private final Map<String, Requester> requestersById = new LinkedHashMap<>();
   private final long leadershipStartNanos;
+  private final StartSchedule schedule;
   private StepLimit limit;
   private long statedAt;
-  private OptionalLong lastStartNanos = OptionalLong.empty();
+
+  /** The longest that a requester has stated, up to half of the longest horizon. */
+  private long roundTripNanos;
+
+  /** The longest that a requester needs. It sets the spacing, so all permits can have it. */
+  private long validityNanos;
+
   private long lastRequestNanos;
   private long issuedCount;
   private long secondStartNanos;
@@ -89,6 +97,7 @@ final class LimitLedger {
     this.limit = limit;
     this.leadershipStartNanos = leadershipStartNanos;
     this.secondStartNanos = leadershipStartNanos;
+    this.schedule = new StartSchedule(leadershipStartNanos + MAX_HORIZON_NANOS);
   }
 
   /** Opens {@code request}, which a later {@link #issuePermits} answers. */
@@ -124,6 +133,14 @@ final class LimitLedger {
             requester ->
                 requester.responder == null
                     && nowNanos - requester.arrivalNanos >= REQUESTER_LEASE_NANOS);
+    roundTripNanos = 0;
+    validityNanos = 0;
+    for (Requester requester : requestersById.values()) {
+      validityNanos = Math.max(validityNanos, requester.request.getValidityNanos());
+      roundTripNanos =
+          Math.clamp(requester.request.getRoundTripNanos(), roundTripNanos, MAX_HORIZON_NANOS / 2);
+    }
+    validityNanos = PermitTiming.normalizeValidity(validityNanos);
     if (nowNanos - secondStartNanos >= SECONDS.toNanos(1)) {
       issuedInLastSecond =
           Math.round(
@@ -149,22 +166,25 @@ final class LimitLedger {
     return nowNanos + delayNanos;
   }
 
-  /** Waiting for half of the horizon lets all requesters return before the next permits go out. */
+  /**
+   * Waiting for a part of the horizon lets all requesters return before the next permits go out.
+   */
   private long getIssueNanos(long nowNanos) {
     return limit.hasCount()
         ? leadershipStartNanos + REQUESTER_LEASE_NANOS
-        : getNextStartNanos(nowNanos) - HORIZON_NANOS / 2;
+        : getNextStartNanos(nowNanos) - getHorizonNanos() + MIN_HORIZON_NANOS / 2;
   }
 
+  /** Covers the round trip of one answer and of the next. */
+  private long getHorizonNanos() {
+    return Math.clamp(
+        2 * roundTripNanos + HORIZON_MARGIN_NANOS, MIN_HORIZON_NANOS, MAX_HORIZON_NANOS);
+  }
+
+  /** A start time leaves the answer the time to arrive. */
   private long getNextStartNanos(long nowNanos) {
-    long intervalNanos = StepLimits.computeIntervalNanos(limit);
-    long earliestNanos =
-        lastStartNanos.isPresent()
-            ? lastStartNanos.getAsLong() + intervalNanos
-            : leadershipStartNanos
-                + HORIZON_NANOS
-                + Math.min(intervalNanos, INDEPENDENT_START_NANOS);
-    return earliestNanos - nowNanos > 0 ? earliestNanos : nowNanos;
+    long earliestNanos = schedule.getNextStartNanos(StepLimits.computeIntervalNanos(limit));
+    return nowNanos + Math.max(earliestNanos - nowNanos, roundTripNanos);
   }
 
   private void issueInOrder(long nowNanos) {
@@ -177,7 +197,7 @@ final class LimitLedger {
     while (!open.isEmpty()
         && (limit.hasCount()
             ? freeCount-- > 0
-            : getNextStartNanos(nowNanos) - nowNanos <= HORIZON_NANOS)) {
+            : getNextStartNanos(nowNanos) - nowNanos <= getHorizonNanos())) {
       Requester requester = open.remove();
       requester.grantedCount++;
       issuedCount++;
@@ -186,7 +206,8 @@ final class LimitLedger {
         requester.unreportedCounts.merge(requester.request.getSequence(), 1, Integer::sum);
       } else {
         long startNanos = getNextStartNanos(nowNanos);
-        lastStartNanos = OptionalLong.of(startNanos);
+        schedule.addStart(startNanos, validityNanos);
+        requester.grant.setValidityNanos(validityNanos);
         requester.grant.addStartOffsetsNanos(startNanos - requester.arrivalNanos);
       }
       if (requester.needsPermit()) {

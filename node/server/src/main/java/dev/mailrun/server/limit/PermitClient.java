@@ -21,14 +21,9 @@ import java.util.TreeSet;
  *
  * <p>It compares no clocks. A start time counts from the answer's arrival, and its expiry from the
  * request's departure, so every delay on the way only shortens the time in which a permit is valid.
+ * {@link PermitTiming} makes up for that.
  */
 public final class PermitClient {
-  /**
-   * How long after its start time a permit of a rate limit can start a step. The steps of any
-   * second thus have start times within 1.2 s. The remaining 5 ms cover the drift of clocks.
-   */
-  static final long VALIDITY_NANOS = MILLISECONDS.toNanos(195);
-
   /** A permit with less validity left is not worth a task. */
   private static final long MIN_VALIDITY_NANOS = MILLISECONDS.toNanos(10);
 
@@ -37,11 +32,19 @@ public final class PermitClient {
   private static final long REPORT_PERIOD_NANOS = SECONDS.toNanos(1);
 
   /** One permit of a rate limit. */
-  private record Window(long startNanos, long expiryNanos, StepLimit limit) {}
+  private record Window(long startNanos, long expiryNanos, long validityNanos, StepLimit limit) {
+    Permit.Builder createPermit() {
+      return Permit.newBuilder()
+          .addLimits(limit)
+          .setExpiresAtNanos(expiryNanos)
+          .setValidityNanos(validityNanos);
+    }
+  }
 
   private final EventLoop loop;
   private final CommandRouter router;
   private final String requesterId;
+  private final PermitTiming timing;
   private final Runnable onChange;
   private final ArrayDeque<Window> windows = new ArrayDeque<>();
   private final TreeSet<Long> unansweredSequences = new TreeSet<>();
@@ -69,11 +72,13 @@ public final class PermitClient {
       CommandRouter router,
       String requesterId,
       StepLimit limit,
+      PermitTiming timing,
       Runnable onChange) {
     this.loop = loop;
     this.router = router;
     this.requesterId = requesterId;
     this.limit = limit;
+    this.timing = timing;
     this.onChange = onChange;
     status = LimitStatus.newBuilder().setLimit(limit).build();
     retryNanos = loop.getNanoTime();
@@ -118,8 +123,8 @@ public final class PermitClient {
       spareCount -= count;
       usedCount += count;
     } else {
-      Window first = windows.getFirst();
-      permit.setExpiresAtNanos(first.expiryNanos()).setLimits(0, first.limit());
+      permit = windows.getFirst().createPermit();
+      timing.shortenIfProbeIsDue(permit, loop.getNanoTime());
       do {
         windows.removeFirst();
       } while (++count < maxCount && hasDuePermit());
@@ -179,6 +184,7 @@ public final class PermitClient {
       return;
     }
     long sequence = lastRequest.getSequence() + 1;
+    long sendNanos = loop.getNanoTime();
     lastRequest =
         AcquirePermits.newBuilder()
             .setLimit(limit)
@@ -189,10 +195,11 @@ public final class PermitClient {
             .addAllQueueTimes(queueTimes)
             .setHeldCount(heldCount)
             .setWaitingCount(waitingCount)
+            .setValidityNanos(queueTimes.isEmpty() ? 0 : timing.getValidityNanos(sendNanos))
+            .setRoundTripNanos(timing.roundTripNanos)
             .build();
     reportedCount = heldCount;
     unansweredSequences.add(sequence);
-    long sendNanos = loop.getNanoTime();
     lastSendNanos = sendNanos;
     router.query(
         Query.newBuilder().setRunId(limit.getName()).setAcquirePermits(lastRequest).build(),
@@ -223,13 +230,23 @@ public final class PermitClient {
     status = grant.getStatus();
     spareCount += grant.getPermitCount();
     reportedCount += grant.getPermitCount();
-    long latestArrivalNanos = loop.getNanoTime() - grant.getElapsedNanos();
+    long nowNanos = loop.getNanoTime();
+    long latestArrivalNanos = nowNanos - grant.getElapsedNanos();
     for (long offsetNanos : grant.getStartOffsetsNanosList()) {
       windows.add(
           new Window(
               latestArrivalNanos + offsetNanos,
-              sendNanos + offsetNanos + VALIDITY_NANOS,
+              sendNanos + offsetNanos + grant.getValidityNanos(),
+              grant.getValidityNanos(),
               status.getLimit()));
+    }
+    timing.roundTripNanos = nowNanos - sendNanos - grant.getWaitNanos();
+    if (grant.getStartOffsetsNanosCount() > 0) {
+      Window last = windows.getLast();
+      long useNanos = nowNanos + Math.max(0, last.startNanos() - nowNanos);
+      if (last.expiryNanos() - useNanos < MIN_VALIDITY_NANOS) {
+        timing.recordMiss(last.createPermit().build(), useNanos, nowNanos);
+      }
     }
   }
 

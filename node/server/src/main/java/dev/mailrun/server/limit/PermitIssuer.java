@@ -89,6 +89,7 @@ public final class PermitIssuer {
 
   private void sendGrant(
       PermitGrant.Builder grant, long arrivalNanos, Consumer<QueryResult> callback) {
+    grant.setWaitNanos(loop.getNanoTime() - arrivalNanos);
     leadership.confirmLeadership(
         confirmed ->
             callback.accept(

@@ -1,6 +1,7 @@
 package dev.mailrun.server.limit;
 
-import static dev.mailrun.server.limit.LimitLedger.HORIZON_NANOS;
+import static dev.mailrun.server.limit.LimitLedger.MAX_HORIZON_NANOS;
+import static dev.mailrun.server.limit.LimitLedger.MAX_POLL_NANOS;
 import static dev.mailrun.server.limit.LimitLedger.REQUESTER_LEASE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -56,12 +57,18 @@ class LimitLedgerTest {
     ledger = new LimitLedger(RATE, 0);
     submitRequest(createRequest(RATE, "new", 1, 20L, 40L));
     submitRequest(createRequest(RATE, "old", 1, 10L, 30L));
-    advanceTo(HORIZON_NANOS);
+    advanceTo(MAX_POLL_NANOS - 1);
+    assertThat(grantsByRequester).isEmpty();
+    submitRequest(createRequest(RATE, "new", 2, 20L, 40L));
+    submitRequest(createRequest(RATE, "old", 2, 10L, 30L));
+    advanceTo(MAX_HORIZON_NANOS + INTERVAL_NANOS);
 
-    long firstNanos = HORIZON_NANOS + INTERVAL_NANOS;
+    // The predecessor's permits may have had the longest validity.
+    long gapNanos = INTERVAL_NANOS * 3 / 2;
+    long firstNanos = MAX_HORIZON_NANOS + gapNanos - (MAX_POLL_NANOS - 1);
     assertThat(grantsByRequester.get("old").getStartOffsetsNanosList()).containsExactly(firstNanos);
     assertThat(grantsByRequester.get("new").getStartOffsetsNanosList())
-        .containsExactly(firstNanos + INTERVAL_NANOS);
+        .containsExactly(firstNanos + gapNanos);
   }
 
   @Test
@@ -72,6 +79,18 @@ class LimitLedgerTest {
 
     assertThat(grantsByRequester.get("a").getStartOffsetsNanosList())
         .containsExactly(0L, INTERVAL_NANOS, 2 * INTERVAL_NANOS);
+  }
+
+  @Test
+  void distantRequesterGetsStartTimesThatFollowTheAnswerAndCoverTheNextRoundTrip() {
+    ledger = new LimitLedger(RATE, 0);
+    advanceTo(SECONDS.toNanos(100));
+
+    submitRequest(
+        createRequest(RATE, "a", 1, 1L, 2L, 3L, 4L, 5L).setRoundTripNanos(2 * INTERVAL_NANOS));
+
+    assertThat(grantsByRequester.get("a").getStartOffsetsNanosList())
+        .containsExactly(2 * INTERVAL_NANOS, 3 * INTERVAL_NANOS, 4 * INTERVAL_NANOS);
   }
 
   @Test
