@@ -1,5 +1,6 @@
 package dev.mailrun.simulator;
 
+import static dev.mailrun.simulator.runtime.SimulatedNetwork.REGION_NAMES;
 import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.PartitionEngine;
@@ -108,12 +109,62 @@ final class LimitScenario {
     runScript(simulation, LimitScenario::serveQueue);
   }
 
+  /** The leaders and the workers are in any regions. */
+  static void runAcrossRegions(Simulation simulation) {
+    runScript(
+        simulation,
+        scenario -> {
+          for (ThreadedWorker worker : scenario.workers) {
+            worker.getMachine().setRegionIndex(scenario.random.nextInt(REGION_NAMES.size()));
+          }
+          scenario.serveDistantQueue(0.8);
+        });
+  }
+
+  /** The round trip to the workers alone exceeds the default validity of a permit. */
+  static void runOnSlowLink(Simulation simulation) {
+    runScript(
+        simulation,
+        scenario -> {
+          // A worker may take only 8 tasks at once, which such a link limits to 9 steps a second.
+          while (scenario.workers.size() < 4) {
+            scenario.addWorker("distant" + scenario.workers.size());
+          }
+          int millis = scenario.random.nextInt(200, 300);
+          Latency latency = Latency.ofMillis(millis, millis);
+          scenario.workers.forEach(worker -> worker.getMachine().setExtraNetworkLatency(latency));
+          scenario.serveDistantQueue(0.6);
+        });
+  }
+
+  /** A single run starts its step, and then a queue uses {@code minShare} of the rate. */
+  private void serveDistantQueue(double minShare) {
+    simulation.waitUntilReplicasConverge();
+    Kind kind = random.nextBoolean() ? Kind.RATE : Kind.AT_MOST_ONCE;
+    startRun("single", kind);
+    simulation.cluster.waitUntil(
+        "a single step has started", () -> !startedRunIds.isEmpty(), FAULT_PERIOD);
+    for (int index = 0; index < 3 * RUN_COUNT; index++) {
+      startRun("limited-" + index, kind);
+    }
+    scheduler.runFor(FAULT_PERIOD.dividedBy(2));
+    int initialCount = startedRunIds.size();
+    Duration duration = Duration.ofSeconds(8);
+    scheduler.runFor(duration);
+    double expectedCount = duration.toSeconds() * requireNonNull(RATE.rateLimit()).perSecond();
+    long percent = Math.round(100 * (startedRunIds.size() - initialCount) / expectedCount);
+    simulation.scenarioCounters.put("limits.used_percent", percent);
+    if (percent < 100 * minShare) {
+      throw new Violation("limits", kind + " steps used only " + percent + "% of the rate");
+    }
+    waitUntilRunsClose(simulation.cluster, operator);
+  }
+
   private static void runScript(Simulation simulation, Consumer<LimitScenario> script) {
     var scenario = new LimitScenario(simulation);
     try {
       for (int index = scenario.random.nextInt(3); index >= 0; index--) {
-        scenario.workers.add(
-            scenario.startWorker(simulation.cluster.getNetwork().addMachine("limited" + index)));
+        scenario.addWorker("limited" + index);
       }
       script.accept(scenario);
     } finally {
@@ -206,6 +257,10 @@ final class LimitScenario {
         scheduler.schedule(duration, worker.pause());
       }
     }
+  }
+
+  private void addWorker(String machineName) {
+    workers.add(startWorker(simulation.cluster.getNetwork().addMachine(machineName)));
   }
 
   private ThreadedWorker startWorker(Machine machine) {

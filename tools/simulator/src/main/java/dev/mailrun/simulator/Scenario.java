@@ -81,6 +81,8 @@ enum Scenario {
   ERASURE(ErasureScenario::run, ErasureScenario::drawShape),
   LIMITS(LimitScenario::runWithFaults),
   LIMIT_QUEUE(LimitScenario::runQueue),
+  LIMIT_REGIONS(LimitScenario::runAcrossRegions, RegionScenarios::drawThreeReplicas),
+  LIMIT_SLOW_LINK(LimitScenario::runOnSlowLink),
   RESTORE(RestoreScenario::run),
   BACKED_UP_MOVES(ContinuousBackupScenario.wrap(RandomScenarios::runReconfiguration)),
   BACKED_UP_KEYS(
@@ -117,6 +119,7 @@ enum Scenario {
   NO_PEER_PATH(ImpairedNodeScenarios::blockOnePeer, ImpairedNodeScenarios::drawShape),
   EQUALLY_SLOW(ImpairedNodeScenarios::slowAllNodes, ImpairedNodeScenarios::drawShape),
   ZONE_RETURN(ZoneScenarios::cutAndReturn, ZoneScenarios::drawShape),
+  ZONE_SATURATION(ZoneScenarios::returnToSaturatedNodes, ZoneScenarios::drawSaturationShape),
   ZONE_OVERLOAD(ZoneScenarios::returnBesideOverload, ZoneScenarios::drawOverloadShape),
   REGION_LOSS(RegionScenarios::loseRegion, RegionScenarios::drawShape),
   RESIZE_WITH_FAULTS(RegionScenarios::resizeWithFaults, RegionScenarios::drawThreeReplicas),
@@ -149,12 +152,12 @@ enum Scenario {
                   .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
                   .filter(scenario -> scenario != RESETS && scenario != ERASURE)
                   .filter(scenario -> !EnumSet.range(FEED_MOVES, FEED_EXPIRY).contains(scenario))
-                  .filter(scenario -> scenario != ZONE_RETURN && scenario != ZONE_OVERLOAD)
+                  .filter(scenario -> !EnumSet.range(ZONE_RETURN, ZONE_OVERLOAD).contains(scenario))
                   .filter(
                       scenario ->
                           !EnumSet.range(REGION_LOSS, RESIZE_WITH_REGION_LOSS).contains(scenario))
                   .filter(scenario -> scenario != CHILD_POLICIES && scenario != MIXED_SPEEDS)
-                  .filter(scenario -> scenario != LIMITS && scenario != LIMIT_QUEUE)
+                  .filter(scenario -> !EnumSet.range(LIMITS, LIMIT_SLOW_LINK).contains(scenario))
                   .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(

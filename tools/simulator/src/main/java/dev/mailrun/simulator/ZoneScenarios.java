@@ -1,6 +1,8 @@
 package dev.mailrun.simulator;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Slots;
@@ -19,6 +21,7 @@ import dev.mailrun.simulator.workload.Auditor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -36,6 +39,11 @@ final class ZoneScenarios {
   private static final Duration MAX_RETURN_P99 = Duration.ofMillis(100);
   private static final Duration WORKER_DELAY = Duration.ofSeconds(6);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** A retry that finds no run cannot tell what an earlier attempt has found. */
+  private static final Set<ResultCode> ABSENT_RUN_CODES =
+      Set.of(ResultCode.RESULT_CODE_RUN_NOT_FOUND, ResultCode.RESULT_CODE_UNKNOWN);
+
   private static final int LOAD_RUN_COUNT = 50;
   private static final int PAYLOAD_BYTES = 256;
 
@@ -43,6 +51,13 @@ final class ZoneScenarios {
   private static final int COMMAND_LIMIT = 32;
 
   private static final int FLOOD_SEND_COUNT = 2 * COMMAND_LIMIT;
+
+  private static final Duration SATURATION_DURATION = Duration.ofSeconds(20);
+  private static final Duration RUN_LOAD_DURATION = Duration.ofMillis(4);
+  private static final int SATURATING_COMMAND_COUNT = 8;
+
+  /** With its reserve, it allows the slowest node a backlog of 3.2 s. */
+  private static final int SATURATION_COMMAND_LIMIT = 200;
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -65,6 +80,24 @@ final class ZoneScenarios {
   static ClusterShape drawOverloadShape(RandomGenerator random) {
     return ClusterShape.drawWithZones(random)
         .withLimits(DrawnLimits.PRODUCTION.withMaxCommandCount(COMMAND_LIMIT));
+  }
+
+  static ClusterShape drawSaturationShape(RandomGenerator random) {
+    return new ClusterShape(
+        3,
+        0,
+        3,
+        List.of(),
+        List.of(),
+        3,
+        12,
+        2,
+        /* specializedWorkers= */ false,
+        Latency.ofMicros(50, 500),
+        Latency.ofMicros(200, 1_000),
+        /* smallBuffers= */ false,
+        PartitionEngine.DEFAULT_POLICY,
+        DrawnLimits.PRODUCTION.withMaxCommandCount(SATURATION_COMMAND_LIMIT));
   }
 
   static void cutAndReturn(Simulation simulation) {
@@ -91,6 +124,43 @@ final class ZoneScenarios {
     if (!simulation.scenarioCounters.containsKey("zone.overloaded")) {
       throw new Violation("zone", "the flood overloaded no node");
     }
+  }
+
+  /**
+   * While the zone takes its leaderships back, the commands come to need all the time of every
+   * node, and one node is half as fast. They may be refused as overloaded, but none may wait.
+   */
+  static void returnToSaturatedNodes(Simulation simulation) {
+    var scenario = new ZoneScenarios(simulation);
+    scenario.cutZone(/* areWorkersLate= */ false);
+    simulation.scheduler.runFor(Latency.ofMillis(0, 12_000).draw(simulation.random));
+    scenario.saturateNodes();
+    scenario.awaitReturn();
+  }
+
+  private void saturateNodes() {
+    SimulatedNode hotNode = cluster.findLeader("absent").orElseThrow();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setRunLoadDuration(RUN_LOAD_DURATION.multipliedBy(node.equals(hotNode) ? 2 : 1));
+    }
+    for (long count = SATURATION_DURATION.dividedBy(SEND_INTERVAL); count > 0; count--) {
+      for (Gateway client : cluster.getClients()) {
+        for (int index = 0; index < SATURATING_COMMAND_COUNT; index++) {
+          cancelAbsentRun(client);
+        }
+      }
+      simulation.scheduler.runFor(SEND_INTERVAL);
+    }
+    cluster.getNodes().forEach(node -> node.setRunLoadDuration(Duration.ZERO));
+  }
+
+  /** Each replica that executes the command reads the store. */
+  private void cancelAbsentRun(Gateway gateway) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setRunId("absent-" + simulation.random.nextInt())
+            .setCancel(CancelRun.getDefaultInstance());
+    submitCommand(gateway, command.build(), true);
   }
 
   private void cutZone(boolean areWorkersLate) {
@@ -209,29 +279,34 @@ final class ZoneScenarios {
         .getPayloadBuilder()
         .setContentType("application/octet-stream")
         .setData(ByteString.copyFrom(payload));
+    submitCommand(gateway, command.build(), isFlood);
+  }
+
+  private void submitCommand(Gateway gateway, Command command, boolean isFlood) {
     long startNanos = simulation.scheduler.getNowNanos();
     boolean isInReturn = isReturning;
     openCount++;
     gateway.execute(
         client ->
             client.submit(
-                command.build(),
+                command,
                 SEND_TIMEOUT.toNanos(),
                 result -> {
                   long waitNanos = simulation.scheduler.getNowNanos() - startNanos;
                   openCount--;
-                  checkAnswer(result.getCode(), waitNanos, isFlood);
+                  checkAnswer(command, result.getCode(), waitNanos, isFlood);
                   if (isInReturn) {
                     returnWaitsNanos.add(waitNanos);
                   }
                 }));
   }
 
-  private void checkAnswer(ResultCode code, long waitNanos, boolean isFlood) {
+  private void checkAnswer(Command command, ResultCode code, long waitNanos, boolean isFlood) {
     boolean isOverloaded = isFlood && code == ResultCode.RESULT_CODE_OVERLOADED;
     if (waitNanos > MAX_WAIT.toNanos()
         || !(isOverloaded
             || code == ResultCode.RESULT_CODE_ACCEPTED
+            || (command.hasCancel() && ABSENT_RUN_CODES.contains(code))
             || code == ResultCode.RESULT_CODE_DUPLICATE)) {
       throw new Violation(
           "zone", "a send got %s after %d ms".formatted(code, waitNanos / 1_000_000));

@@ -48,6 +48,8 @@ class SimulationTest {
     runSeeds(_ -> Scenario.LIMITS, 12);
     runSeeds(_ -> Scenario.LIMIT_QUEUE, 6);
     runSeeds(_ -> Scenario.PREFIXES, 4);
+    runSeeds(_ -> Scenario.LIMIT_REGIONS, 2);
+    runSeeds(_ -> Scenario.LIMIT_SLOW_LINK, 4);
     runSeeds(_ -> Scenario.KEYS, 32);
     runSeeds(_ -> Scenario.KEY_RESTORE, 12);
     runSeeds(_ -> Scenario.KEY_EXPIRY, 4);

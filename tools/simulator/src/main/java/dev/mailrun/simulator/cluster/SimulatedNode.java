@@ -62,6 +62,7 @@ public final class SimulatedNode {
   private MemoryDisk stateDisk = new MemoryDisk();
   private boolean isStateOnOtherDevice = true;
   private KeyValueReader store = storage.store();
+  private final ColdReads coldReads = new ColdReads();
   private Latency readLatency = READ_LATENCY;
   private @Nullable Latency slowDiskLatency;
   private @Nullable SimulatedProcess process;
@@ -251,6 +252,11 @@ public final class SimulatedNode {
     readLatency = latency == null ? READ_LATENCY : latency;
   }
 
+  /** Makes each run that the node loads occupy its reading thread for {@code duration}. */
+  public void setRunLoadDuration(Duration duration) {
+    coldReads.setNanosPerRun(duration.toNanos());
+  }
+
   /** Delays every write; null restores the healthy latency. */
   public void setSlowDiskLatency(@Nullable Latency latency) {
     slowDiskLatency = latency;
@@ -325,7 +331,7 @@ public final class SimulatedNode {
                 loop.createThread(() -> READ_LATENCY),
                 loop.createThread(() -> getWriteLatency(FLUSH_LATENCY)),
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
-                loop.createThread(() -> readLatency),
+                loop.createThread(() -> coldReads.chargeLookups(readLatency)),
                 loop.createThread(() -> readLatency),
                 loop.createThread(() -> readLatency),
                 loop.createThread(() -> getWriteLatency(readLatency))),
@@ -365,14 +371,14 @@ public final class SimulatedNode {
   private ArchiveStore openStore() {
     ArchiveStore opened;
     try {
-      opened = SimulatedStores.openStore(storage, backups, random);
+      opened = SimulatedStores.openStore(storage, backups, coldReads, random);
     } catch (CorruptionException e) {
       if (!corruptionExpected) {
         throw e;
       }
       scheduler.trace(this, "replaces its store after", e);
       storage = storage.withEmptyStore();
-      opened = SimulatedStores.openStore(storage, backups, random);
+      opened = SimulatedStores.openStore(storage, backups, coldReads, random);
     }
     corruptionExpected = false;
     store = opened;

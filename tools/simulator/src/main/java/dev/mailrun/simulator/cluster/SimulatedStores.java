@@ -24,7 +24,10 @@ final class SimulatedStores {
   private SimulatedStores() {}
 
   static ArchiveStore openStore(
-      NodeStorage storage, @Nullable NodeBackups backups, RandomGenerator random) {
+      NodeStorage storage,
+      @Nullable NodeBackups backups,
+      ColdReads coldReads,
+      RandomGenerator random) {
     var settings =
         new RecordLogSettings(
 
@@ -51,6 +54,13 @@ final class SimulatedStores {
     var store =
         new ArchiveStore(
             recordLog, storage.disk(), archiveSettings, new SplittableRandom(random.nextLong())) {
+          @Override
+          public byte @Nullable [] getIfCached(Table table, byte[] key) {
+            return table == Table.RUNS && coldReads.recordLookup()
+                ? UNCACHED
+                : super.getIfCached(table, key);
+          }
+
           @Override
           public Snapshot openSnapshot() {
             return backups == null
