@@ -221,7 +221,7 @@ final class LimitDispatcher {
     Permit permit = assignment.ratePermit;
     if (permit != null && assignment.permitReturnNanos.isPresent()) {
       getTiming(LimitIndex.formatQueueName(permit.getLimitsList().getLast(), assignment.workflow))
-          .recordMiss(permit, assignment.permitReturnNanos.getAsLong(), getNanoTime());
+          .recordMiss(permit, assignment.permitReturnNanos.getAsLong());
     }
   }
 

@@ -78,14 +78,12 @@ final class LimitLedger {
   private final Map<String, Requester> requestersById = new LinkedHashMap<>();
   private final long leadershipStartNanos;
   private final StartSchedule schedule;
+  private final PermitValidity validity = new PermitValidity();
   private StepLimit limit;
   private long statedAt;
 
   /** The longest that a requester has stated, up to half of the longest horizon. */
   private long roundTripNanos;
-
-  /** The longest that a requester needs. It sets the spacing, so all permits can have it. */
-  private long validityNanos;
 
   private long lastRequestNanos;
   private long issuedCount;
@@ -119,6 +117,9 @@ final class LimitLedger {
     requester.grant = PermitGrant.newBuilder();
     requester.grantedCount = 0;
     lastRequestNanos = nowNanos;
+    if (request.getRequiredValidityNanos() > 0) {
+      validity.recordMiss(request.getRequiredValidityNanos(), nowNanos);
+    }
     if (request.getStatedAt() >= statedAt) {
       statedAt = request.getStatedAt();
       limit = request.getLimit();
@@ -134,13 +135,10 @@ final class LimitLedger {
                 requester.responder == null
                     && nowNanos - requester.arrivalNanos >= REQUESTER_LEASE_NANOS);
     roundTripNanos = 0;
-    validityNanos = 0;
     for (Requester requester : requestersById.values()) {
-      validityNanos = Math.max(validityNanos, requester.request.getValidityNanos());
       roundTripNanos =
           Math.clamp(requester.request.getRoundTripNanos(), roundTripNanos, MAX_HORIZON_NANOS / 2);
     }
-    validityNanos = PermitTiming.normalizeValidity(validityNanos);
     if (nowNanos - secondStartNanos >= SECONDS.toNanos(1)) {
       issuedInLastSecond =
           Math.round(
@@ -206,8 +204,11 @@ final class LimitLedger {
         requester.unreportedCounts.merge(requester.request.getSequence(), 1, Integer::sum);
       } else {
         long startNanos = getNextStartNanos(nowNanos);
+        long validityNanos =
+            validity.chooseValidityNanos(
+                startNanos, StepLimits.computeIntervalNanos(limit), nowNanos);
         schedule.addStart(startNanos, validityNanos);
-        requester.grant.setValidityNanos(validityNanos);
+        requester.grant.addValiditiesNanos(validityNanos);
         requester.grant.addStartOffsetsNanos(startNanos - requester.arrivalNanos);
       }
       if (requester.needsPermit()) {

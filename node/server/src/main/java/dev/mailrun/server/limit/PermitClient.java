@@ -21,7 +21,7 @@ import java.util.TreeSet;
  *
  * <p>It compares no clocks. A start time counts from the answer's arrival, and its expiry from the
  * request's departure, so every delay on the way only shortens the time in which a permit is valid.
- * {@link PermitTiming} makes up for that.
+ * {@link PermitValidity} makes up for that.
  */
 public final class PermitClient {
   /** A permit with less validity left is not worth a task. */
@@ -124,9 +124,12 @@ public final class PermitClient {
       usedCount += count;
     } else {
       permit = windows.getFirst().createPermit();
-      timing.shortenIfProbeIsDue(permit, loop.getNanoTime());
       do {
-        windows.removeFirst();
+        // A later permit can be the shorter one.
+        Window window = windows.removeFirst();
+        if (window.expiryNanos() - permit.getExpiresAtNanos() < 0) {
+          permit.setExpiresAtNanos(window.expiryNanos()).setValidityNanos(window.validityNanos());
+        }
       } while (++count < maxCount && hasDuePermit());
     }
     maxRequestedCount = Math.min(maxRequestedCount + count, StepLimits.MAX_REQUESTED_PERMITS);
@@ -195,7 +198,7 @@ public final class PermitClient {
             .addAllQueueTimes(queueTimes)
             .setHeldCount(heldCount)
             .setWaitingCount(waitingCount)
-            .setValidityNanos(queueTimes.isEmpty() ? 0 : timing.getValidityNanos(sendNanos))
+            .setRequiredValidityNanos(timing.takeRequiredValidityNanos())
             .setRoundTripNanos(timing.roundTripNanos)
             .build();
     reportedCount = heldCount;
@@ -232,12 +235,14 @@ public final class PermitClient {
     reportedCount += grant.getPermitCount();
     long nowNanos = loop.getNanoTime();
     long latestArrivalNanos = nowNanos - grant.getElapsedNanos();
-    for (long offsetNanos : grant.getStartOffsetsNanosList()) {
+    for (int index = 0; index < grant.getStartOffsetsNanosCount(); index++) {
+      long offsetNanos = grant.getStartOffsetsNanos(index);
+      long validityNanos = grant.getValiditiesNanos(index);
       windows.add(
           new Window(
               latestArrivalNanos + offsetNanos,
-              sendNanos + offsetNanos + grant.getValidityNanos(),
-              grant.getValidityNanos(),
+              sendNanos + offsetNanos + validityNanos,
+              validityNanos,
               status.getLimit()));
     }
     timing.roundTripNanos = nowNanos - sendNanos - grant.getWaitNanos();
@@ -245,7 +250,7 @@ public final class PermitClient {
       Window last = windows.getLast();
       long useNanos = nowNanos + Math.max(0, last.startNanos() - nowNanos);
       if (last.expiryNanos() - useNanos < MIN_VALIDITY_NANOS) {
-        timing.recordMiss(last.createPermit().build(), useNanos, nowNanos);
+        timing.recordMiss(last.createPermit().build(), useNanos);
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.mailrun.server.limit;
 
-import static dev.mailrun.server.limit.PermitTiming.DEFAULT_VALIDITY_NANOS;
-import static dev.mailrun.server.limit.PermitTiming.MAX_VALIDITY_NANOS;
+import static dev.mailrun.server.limit.PermitValidity.DEFAULT_VALIDITY_NANOS;
+import static dev.mailrun.server.limit.PermitValidity.MAX_VALIDITY_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
@@ -44,7 +44,7 @@ final class StartSchedule {
     lastStartNanos = startNanos;
     hasOwnStart = true;
     spanEndsByLength.values().removeIf(endNanos -> endNanos - startNanos <= 0);
-    addSpan(PermitTiming.normalizeValidity(validityNanos));
+    addSpan(validityNanos);
   }
 
   private void addSpan(long validityNanos) {

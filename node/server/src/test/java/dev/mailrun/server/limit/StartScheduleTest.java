@@ -1,7 +1,7 @@
 package dev.mailrun.server.limit;
 
-import static dev.mailrun.server.limit.PermitTiming.DEFAULT_VALIDITY_NANOS;
-import static dev.mailrun.server.limit.PermitTiming.MAX_VALIDITY_NANOS;
+import static dev.mailrun.server.limit.PermitValidity.DEFAULT_VALIDITY_NANOS;
+import static dev.mailrun.server.limit.PermitValidity.MAX_VALIDITY_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
