@@ -101,6 +101,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Pacing and admission](pacing-and-admission.md)
 - [Overload with senders that retry](overload.md)
 - [The return of a zone](zone-return.md)
+- [Handing over a backlog](prepared-handover.md)
 - [Resource limits](resource-limits.md)
 
 ## Earlier releases

@@ -94,3 +94,9 @@ has the phases. All 576,274 runs were right. During the outage, a commit needs t
 `mailrun verify record --scale 0.3` then ran for 210 s with five replicas, through a cut of east for 40 s and one of west for 25 s. Among 54,147 runs, P1 to P8 and every other
 promise held: the longest send took 2.0 s, the latest timeout 1.9 s, and timeouts without a fault 94 ms at p99. The check still failed on `ZONE_RETURN`, with a p99 of 140 ms.
 `verify check` has only the limit of one region, 100 ms; the target across regions is 150 ms.
+
+## A hundred seeds
+
+`region-loss` and `resize-with-region-loss` passed 100 seeds each, and `resize-with-faults` 99. In seed 43, the check of the voters ran
+while three restarted nodes were still marked dead, because the wait for the placement ends at once with fewer active nodes than the factor.
+The scenario now also waits until every node is active and the placement has settled, and that seed passes with the same check.

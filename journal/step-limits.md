@@ -54,3 +54,20 @@ Times begin before the first start, with cold workers.
 
 In the last two cases the starts saturated the cold processes, and the first 10 s used far less than the rate. A run joins the queue only when
 its first task reaches the step, and a backlog of tasks is not served in order. So single runs started up to 26,570 ranks from their index.
+
+## Distant workers
+
+The fixed 195 ms was the first design. With workers 100 to 150 ms away, a single step never started in 4 of 8 seeds of `limit-slow-link`.
+Across the three regions, 8 of 8 seeds still used over 80% of the rate.
+
+Issuing ahead removes only the time that a grant takes to arrive, so start times now lie one measured round trip ahead. The rest is the uncertainty
+of two clock conversions, which is their round trips, and no schedule removes it. A longer validity `v` keeps the bound if start times are spaced by
+`(1 s + v) / 1.2 s` intervals while that permit can share a second with them. A new leader must assume the longest validity and horizon,
+so its pause grew from 250 to 500 ms, and it issues two thirds of the rate until 2.3 s have passed.
+
+| How the validity returns to the default | Result |
+|---|---|
+| Each queue raises its own, and resets it after a period that doubles | 5 of 10 seeds used under 60% of the rate, one 16%. Each queue had to learn it, and again after each reset |
+| Queues share the longest one | 2 of 10, and a mean of 61%. A reset lost 2 s. In the other seed, one worker with 8 tasks was the bottleneck, so the scenario now has four |
+| Each queue shortens single permits as probes | 10 of 10, mean 83%. But the real carrier took 46.0 s, with 47 starts a second for 16 s after the cold start. A queue that is not being served cannot probe |
+| **The limit's leader probes** | The carrier took 44.4 s with 2,053 calls, in one run |

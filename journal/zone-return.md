@@ -43,6 +43,7 @@ six of six seeds before the first three.
 **What remains.** A trace of every send that took over 3 s showed two causes. Admitted commands waited 3 s on the throttled node. That node
 also declared itself slow and pushed its leaderships away, and each successor first had to execute the same backlog. In the last run,
 the controller moved leaderships back and forth between two saturated nodes, one of which had 3 s of entries to apply.
+[Handing over a backlog](prepared-handover.md) deals with the pushes.
 
 ## Catch-up
 

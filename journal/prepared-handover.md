@@ -1,0 +1,39 @@
+# Handing over a backlog
+
+## Problem
+
+After the changes of [the return of a zone](zone-return.md), a few sends still waited 9 to 15 s on saturated nodes. A leader with 3 s of
+entries to apply declared itself slow and transferred every group. Followers store the leader's checkpoints and execute nothing,
+so each successor was even further behind, and served nobody until it had executed that backlog. It then became slow itself.
+
+## Reproduction
+
+Slow reads did not saturate a simulated node, because one read serves a whole batch. `ColdReads` charges each loaded run instead.
+In `zone-saturation`, three nodes need 4, 4 and 8 ms for a command, and the load begins 0 to 12 s after a zone's return.
+
+| Seeds 1 to 8 | Longest wait, s | Commands served |
+|---|---|---|
+| Before | 7.9, 11.0, 9.9, 9.5, 9.3, 11.7, 15.0, 5.1 | 5,100 to 9,100 |
+| After | 2.1, 2.2, 2.0, 2.1, 2.2, 2.2, 2.5, 3.6 | 10,600 to 12,300 |
+
+Admission alone allows the slowest node a backlog of 3.2 s. 24 seeds pass. **The change was not measured on real processes.**
+
+## Options
+
+Only the chosen one was built, and its two parts were not measured separately.
+
+| Option | Verdict |
+|---|---|
+| Never transfer for a backlog | A leader whose reads hang also shows only a backlog, and must go |
+| Hold requests during the transfer | They would wait for the same backlog at the successor |
+| The leader asks one follower to prepare | It needs a new message, and the leader must guess who has time |
+| **Followers without a backlog execute a slow leader's log. The leader transfers to one that has applied what was committed two ticks and a round trip ago** | Chosen. Fitness and applied indexes were already exchanged. Catching up proves that the follower has spare capacity |
+
+If the round trip is longer than the backlog, the link is the cause, and the leader transfers at once.
+The controller's choice of preferred leaders is unchanged. A preferred replica already executes the log before it asks.
+
+## Settled too early
+
+`ZoneLossTest` saw moves begin after the status said `settled`. The planner postpones moves while a replica is out of sync or the destination
+is catching up. Such a round changed nothing, and counted as settled from the moment that the groups were healthy. It now does not count.
+The moves restored the spread over zones, and were needed. But balancing had meanwhile moved some of the same replicas, and now skips a group that awaits such a move.
