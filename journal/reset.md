@@ -26,6 +26,8 @@ Only the chosen option of each row was built. The others fail by argument, not b
   instead would need the time of its transmission in every send. Deliveries between runs are fenced by their stamps.
 - **Only the last holder of a key was asked for redirected events.** The independent check put a third holder after the one that got the payment, and the reset
   passed. The key now records its last receiver and the holders since, and refuses the claim itself. Comparing times of two partitions would have been inexact.
+- **A position before the claim avoided that question,** as a review found. Discarding a claim now needs force. Claiming the key only to ask it would be exact, but takes its buffered events.
+- **A resume discarded a `closeEventAt` after the failed step,** and so let a refused send be stored. That marker now counts as having gone on.
 - **A cancelled run that had parked ends as failed,** so the runbook's bulk reset shipped its order. That now needs force.
 - **A resume races a compensation.** New code may catch the failure and start a refund, which has no entry until it ends. A resume at that
   moment would retry the booking too. So the task of such a run commits before any step, and that commit ends the right to retry.

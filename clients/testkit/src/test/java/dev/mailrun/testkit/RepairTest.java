@@ -225,6 +225,8 @@ class RepairTest {
       client.terminate("holder-" + index, "unused");
     }
 
+    assertThatThrownBy(() -> client.reset("a", ResetOptions.DEFAULT.withPosition(0)))
+        .hasMessageContaining("the claim of key \"k\"");
     if (!isResettable) {
       assertThatThrownBy(() -> client.reset("a", ResetOptions.DEFAULT))
           .hasMessageContaining("has brought events to run \"receiver\"");

@@ -1,6 +1,9 @@
 package dev.mailrun.engine.reset;
 
 import static dev.mailrun.engine.format.Cancellation.CANCELLATION_REQUESTED;
+import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_CLAIM;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_CLOSE_EVENT_AT;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_STARTED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
@@ -79,7 +82,9 @@ final class ResetPlan {
       throw new Refusal(effect);
     }
     for (int position = group.endPosition(); position < tail.getLength(); position++) {
-      if (!tail.getEntry(position).hasMarker()) {
+      HistoryEntry entry = tail.getEntry(position);
+      // A closed name has refused sends for good.
+      if (!entry.hasMarker() || entry.getMarker().getKind() == MARKER_KIND_CLOSE_EVENT_AT) {
         throw new Refusal("The handler has gone on at position " + position);
       }
     }
@@ -204,7 +209,14 @@ final class ResetPlan {
             case MARKER_KIND_CANCEL_CHILD -> "the cancellation of a child";
             default -> null;
           };
-      case CLOSE_MAILBOX, KEY, BLOCK, KIND_NOT_SET -> null;
+      // The reset does not ask such a key whether it has brought events to another run since.
+      case KEY ->
+          entry.getKey().getOperation() == KEY_OPERATION_CLAIM
+                  && entry.getKey().getResult() == RESULT_CODE_OK
+                  && !entry.getPriorState().getWasInEffect()
+              ? "the claim of key \"%s\"".formatted(entry.getKey().getKey())
+              : null;
+      case CLOSE_MAILBOX, BLOCK, KIND_NOT_SET -> null;
     };
   }
 

@@ -34,6 +34,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.GetReply;
 import dev.mailrun.protocol.HistoryEntry;
@@ -48,6 +49,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResetRun;
+import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StepEntry;
@@ -391,6 +393,27 @@ class ResetTest extends EngineTestBase {
     reset(atPosition(0).setForce(true));
     assertThat(run.describe().getStatus()).isEqualTo(RUN_STATUS_CANCELLING);
     assertThat(run.send("scan", "s3").getCode()).isEqualTo(RESULT_CODE_RUN_CLOSED);
+  }
+
+  @Test
+  void resumeDoesNotReopenANameThatWasClosedAfterTheFailedStep() {
+    run.commit(
+        createCommit(FAILED_STEP, createMarker(MARKER_KIND_CLOSE_EVENT_AT, "a", partition.now)));
+    RunDescription description = run.describe();
+    run.apply(
+        Command.newBuilder()
+            .setFailTask(
+                FailTask.newBuilder()
+                    .setInstanceId(description.getInstanceId())
+                    .setPosition(description.getHistoryLength())
+                    .setPark(true)
+                    .setReplacesFailure(true)
+                    .setCause(Failure.newBuilder().setType("Rejected"))));
+
+    CommandResult result = run.apply(Command.newBuilder().setResume(ResumeRun.newBuilder()));
+
+    assertThat(result.getMessage()).contains("gone on at position 1");
+    assertThat(run.send("a", "1").getCode()).isEqualTo(RESULT_CODE_EVENT_CLOSED);
   }
 
   @Test
