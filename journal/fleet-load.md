@@ -285,4 +285,4 @@ Neither rate was sustained. Servers took 513 µs a send at 25,000/s. Nodes did 1
 | The busiest runs fall behind | Send-to-handler p99 452 ms at 25,000/s. The busiest of the Zipf distribution gets about 150 events a second, and each needs a commit of its own; this cause was not isolated |
 
 The check reported 41 runs as `RUNNING after its last event`, all in the second second of the warm-up. I read five, and each had completed within 2 s of the load's start.
-The checker's timeout of 60 s without progress had begun before its wait of 133 s for the start. It now restarts with each finished run, as it did for shipments. The other 347,601 runs were right.
+The checker's timeout of 60 s without progress had begun before its wait of 133 s for the start. It now counts from the start of each check. My first fix restarted the shared timeout, which a review found would hide a stall of all handlers. The other 347,601 runs were right.

@@ -131,19 +131,20 @@ public final class Verifier {
   }
 
   public void checkJourneys(List<JourneyTotals> runs) {
-    runConcurrently(runs.size(), index -> checkJourney(runs.get(index)));
+    runConcurrently(runs.size(), index -> checkJourney(runs.get(index), lastProgressNanos));
   }
 
   /** Checks a long run whose last event was just stored, usually with one read. */
   public void checkJourneyAfterDelay(JourneyTotals totals) {
-    resetTimeout();
+    long startNanos = nanoClock.getAsLong();
     LockSupport.parkNanos(RETRY_DELAY.toNanos());
-    checkJourney(totals);
+    checkJourney(totals, startNanos);
   }
 
-  private void checkJourney(JourneyTotals totals) {
+  private void checkJourney(JourneyTotals totals, long startNanos) {
     repeatUntilSettled(
         totals.runId(),
+        startNanos,
         () ->
             listener.onJourney(
                 JourneyChecker.checkResult(client.describe(totals.runId()), totals)));
@@ -193,17 +194,22 @@ public final class Verifier {
   }
 
   void repeatUntilSettled(String runId, Check check) {
-    while (!attemptCheck(runId, check)) {
+    repeatUntilSettled(runId, lastProgressNanos, check);
+  }
+
+  /** The timeout counts from {@code startNanos}, or from the last progress if that is later. */
+  private void repeatUntilSettled(String runId, long startNanos, Check check) {
+    while (!attemptCheck(runId, startNanos, check)) {
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
   }
 
-  private boolean attemptCheck(String runId, Check check) {
+  private boolean attemptCheck(String runId, long startNanos, Check check) {
     try {
       check.run();
       lastProgressNanos = nanoClock.getAsLong();
     } catch (Mismatch mismatch) {
-      if (mismatch.isTemporary() && !hasTimedOut()) {
+      if (mismatch.isTemporary() && !hasTimedOut(startNanos)) {
         return false;
       }
       String message = String.valueOf(mismatch.getMessage());
@@ -213,7 +219,7 @@ public final class Verifier {
         findings.addWrongAnswer(runId, message);
       }
     } catch (RequestRefusedException | OutcomeUnknownException failure) {
-      if (!hasTimedOut()) {
+      if (!hasTimedOut(startNanos)) {
         return false;
       }
       findings.addIncompleteCheck(runId, String.valueOf(failure.getMessage()));
@@ -224,8 +230,9 @@ public final class Verifier {
     return true;
   }
 
-  private boolean hasTimedOut() {
-    return nanoClock.getAsLong() - lastProgressNanos > timeout.toNanos();
+  private boolean hasTimedOut(long startNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    return Math.min(nowNanos - startNanos, nowNanos - lastProgressNanos) > timeout.toNanos();
   }
 
   /** Restarts the timeout, at the beginning of a phase. */
