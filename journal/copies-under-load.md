@@ -56,6 +56,10 @@ A term without a leader looks like an unknown leader, so a failed election still
 `backed-up-handovers` requests a transfer every 50 ms, then kills a coordinator, and requires every export with a chunk to reach a manifest. Three of its first 70 seeds failed. In two, a coordinator that
 came late found the results dropped, and published a partial sibling, which then hid the next export. It now publishes nothing if that backup exists. In the third, a probe ended before the exporting node had answered.
 
+In seed 316, a coordinator listed the manifests up to backup 7, and its probe waited while others published 8 and 9. It then exported a redundant backup 8 and was killed. No backup was wrong.
+A node that has exported a later backup now refuses each coordinator's first such attempt, so that it lists again. Refusing all of them would stop backups to a location that has lost its manifests,
+and listing again only after a probe that waited would miss a listing that is stale for another reason.
+
 ## A refill that keeps its leader
 
 Every restart followed a change of leader. The copy's reads made a source slow, it handed over its groups, and the successor began the copy again and became slow. The restarts a few seconds apart came after

@@ -127,6 +127,12 @@ class SimulationTest {
   }
 
   @Test
+  void coordinatorWithAStaleListingStartsNoExport() {
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.BACKED_UP_HANDOVERS, 316, null));
+  }
+
+  @Test
   void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
     assertThatNoException()
         .isThrownBy(() -> Simulation.run(Scenario.FORMAT_SWEEP, 12_003_796, null));

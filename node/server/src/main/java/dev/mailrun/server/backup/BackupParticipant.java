@@ -11,7 +11,9 @@ import dev.mailrun.server.backup.format.StepRequest;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.partition.Partitions;
 import dev.mailrun.server.partition.SessionLeaderships;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,7 @@ final class BackupParticipant {
     final BackupSession session;
     final SessionLeaderships leaderships;
     final long token;
+    final Map<Integer, String> refusedIdsByCoordinatorId = new HashMap<>();
     @Nullable List<SlotRange> slotRanges;
     boolean hasSnapshot;
     long lastRequestNanos;
@@ -80,10 +83,15 @@ final class BackupParticipant {
   }
 
   void executeStep(
-      String clusterId, String backupId, StepRequest request, Consumer<StepReply> onReply) {
+      int coordinatorId,
+      String clusterId,
+      String backupId,
+      StepRequest request,
+      Consumer<StepReply> onReply) {
     Step step = request.getStep();
     if (step == Step.STEP_PROBE || (step == Step.STEP_OPEN && findAttempt(backupId) == null)) {
-      StepReply.Builder reply = findConflict(step, backupId, request.getPlan().getParentName());
+      StepReply.Builder reply =
+          findConflict(coordinatorId, step, backupId, request.getPlan().getParentName());
       if (reply == null && step == Step.STEP_PROBE) {
         reply =
             StepReply.newBuilder()
@@ -121,7 +129,8 @@ final class BackupParticipant {
   }
 
   /** Returns the answer to a new attempt that would discard the work of another, or null. */
-  private StepReply.@Nullable Builder findConflict(Step step, String backupId, String parentName) {
+  private StepReply.@Nullable Builder findConflict(
+      int coordinatorId, Step step, String backupId, String parentName) {
     if (attempt != null && isCutRunning(attempt)) {
       // Two attempts that have each opened some nodes must not wait for each other.
       return step == Step.STEP_PROBE
@@ -129,7 +138,7 @@ final class BackupParticipant {
           : StepReply.newBuilder().setFailure("It takes part in the cut of another coordinator");
     }
     NodeExport export = attempt == null ? null : attempt.export;
-    if (export == null || export.getReply().getHasExportFailed()) {
+    if (attempt == null || export == null || export.getReply().getHasExportFailed()) {
       return null;
     }
     ExportPlan plan = export.getPlan();
@@ -137,9 +146,24 @@ final class BackupParticipant {
     if (lead == 0 && plan.getParentName().equals(parentName)) {
       return StepReply.newBuilder().setPlan(plan);
     }
-    return lead >= 0 && export.getReply().getInProgress()
-        ? StepReply.newBuilder().setFailure("It is exporting the backup of another coordinator")
+    if (lead >= 0 && export.getReply().getInProgress()) {
+      return StepReply.newBuilder().setFailure("It is exporting the backup of another coordinator");
+    }
+    return lead > 0 && recordFirstAttempt(attempt, coordinatorId, backupId)
+        ? StepReply.newBuilder().setFailure("It has exported a later backup of another coordinator")
         : null;
+  }
+
+  /**
+   * Returns whether {@code backupId} is the coordinator's first attempt that precedes the export of
+   * {@code current}. Its listing of manifests may be stale. The next attempt lists them again, so
+   * if that precedes the export too, the location has lost manifests and the attempt must proceed.
+   */
+  private static boolean recordFirstAttempt(Attempt current, int coordinatorId, String backupId) {
+    return current
+        .refusedIdsByCoordinatorId
+        .computeIfAbsent(coordinatorId, _ -> backupId)
+        .equals(backupId);
   }
 
   private boolean isCutRunning(Attempt current) {

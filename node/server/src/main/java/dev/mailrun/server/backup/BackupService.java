@@ -198,7 +198,7 @@ public final class BackupService {
       String clusterId = map.getClusterId();
       roles
           .participant()
-          .executeStep(clusterId, message.getBackupId(), message.getRequest(), onReply);
+          .executeStep(nodeId, clusterId, message.getBackupId(), message.getRequest(), onReply);
     }
   }
 
