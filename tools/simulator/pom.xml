@@ -70,7 +70,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options} @{coverage.agent}</argLine>
-          <forkCount>0.125C</forkCount>
+          <forkCount>0.25C</forkCount>
+          <!-- SimulationTest takes longest, and is then among the first to start. -->
+          <runOrder>alphabetical</runOrder>
           <!-- Earlier tests would initialize classes, which changes the coverage of the seeds. -->
           <reuseForks>false</reuseForks>
         </configuration>

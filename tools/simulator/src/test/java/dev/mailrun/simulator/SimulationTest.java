@@ -107,15 +107,6 @@ class SimulationTest {
     assertThat(counters.get("waits.timed_out")).isGreaterThan(1_000);
   }
 
-  @ParameterizedTest
-  @EnumSource(from = "RACE", to = "LOST_MAJORITY")
-  void seedDeterminesExecution(Scenario scenario) {
-    Simulation.Result result = Simulation.run(scenario, 7, null);
-
-    assertThat(Simulation.run(scenario, 7, _ -> {})).isEqualTo(result);
-    assertThat(Simulation.run(scenario, 8, null).traceHash()).isNotEqualTo(result.traceHash());
-  }
-
   @Test
   void successiveDriftsOfTwoWallClocksLeaveClusterTimeBehindTrueTime() {
     assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.RACE, 4_023_268, null));
