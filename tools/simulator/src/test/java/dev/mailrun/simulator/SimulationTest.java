@@ -53,7 +53,8 @@ class SimulationTest {
     runSeeds(_ -> Scenario.KEYS, 32);
     runSeeds(_ -> Scenario.KEY_RESTORE, 12);
     runSeeds(_ -> Scenario.KEY_EXPIRY, 4);
-    runSeeds(_ -> Scenario.RESTORED_VERSIONS, 72);
+    // Only about one of these in 30 loses a build after the restore.
+    runSeeds(_ -> Scenario.RESTORED_VERSIONS, 144);
     runSeeds(_ -> Scenario.SEND_ACROSS_BACKUP, 12);
     EnumSet.range(Scenario.BACKED_UP_MOVES, Scenario.BACKED_UP_RECOVERY)
         .forEach(scenario -> runSeeds(_ -> scenario, 4));
