@@ -286,3 +286,30 @@ Neither rate was sustained. Servers took 513 µs a send at 25,000/s. Nodes did 1
 
 The check reported 41 runs as `RUNNING after its last event`, all in the second second of the warm-up. I read five, and each had completed within 2 s of the load's start.
 The checker's timeout of 60 s without progress had begun before its wait of 133 s for the start. It now counts from the start of each check. My first fix restarted the shared timeout, which a review found would hide a stall of all handlers. The other 347,601 runs were right.
+
+### The second run, at 1fd504ba
+
+The same phases on other machines, 17 core-hours. The build had the changes of [compilation](compilation.md), [the aged store](aged-store.md), [copies](copies-under-load.md) and [capacity](capacity.md).
+All 309,141 checked runs were right. Two runs on different machines isolate no change.
+
+| | First | Second |
+|---|---|---|
+| Steal at 25,000/s, by node, % of a core | 2 to 38 | 6 to 67 |
+| Server µs a send at 25,000/s | 513 | 400 |
+| The compiler, after a minute of load | 30 to 41% on a slow node | 4 to 10% on the two nodes that I read |
+| 25,000/s: ack p50; p99, ms | 20; 131 | 39; 254 |
+| 40,000/s: ack p50; p99, ms | 50; 500 | **162; 3,080** |
+| Refused at 40,000/s | 0.02% | **18%** |
+| Reads a second at 40,000/s, by node | 1,100 to 2,100 | 1,300 to 2,950; the limit is 3,000 |
+| During the refill: ack p99, ms; refused | 1,442; 46,567 | 299; 540 |
+| The newest backup at its oldest; at the end | 447 s; 447 s | 231 s; 13 s |
+| Snapshots begun for the refill's first eight groups | Over 20 | 8 |
+
+**The second run is worse at 40,000/s, and I do not know why.** There are three candidates, and the next run should separate them:
+
+- Backups now complete, so their reads compete with the load. In the first run they were starved.
+- The hosts took more CPU, from two nodes half a core or more.
+- Two new mechanisms may feed each other. A node evicts the runs that it follows from the page cache, and leadership follows latency. So a transfer goes to a cold node,
+  which then reads more and looks slow. One node's count of leaderships changed at seven of fifteen samples.
+
+The first run's load on the flush thread was probably not cleaning, as I wrote above, but merges of the small preloaded runs; see [the aged store](aged-store.md).
