@@ -303,13 +303,13 @@ All 309,141 checked runs were right. Two runs on different machines isolate no c
 | Reads a second at 40,000/s, by node | 1,100 to 2,100 | 1,300 to 2,950; the limit is 3,000 |
 | During the refill: ack p99, ms; refused | 1,442; 46,567 | 299; 540 |
 | The newest backup at its oldest; at the end | 447 s; 447 s | 231 s; 13 s |
-| Snapshots begun for the refill's first eight groups | Over 20 | 8 |
+| Snapshots begun; their groups | 30; 10 | 8; 8 |
 
 **The second run is worse at 40,000/s, and I do not know why.** There are three candidates, and the next run should separate them:
 
 - Backups now complete, so their reads compete with the load. In the first run they were starved.
 - The hosts took more CPU, from two nodes half a core or more.
 - Two new mechanisms may feed each other. A node evicts the runs that it follows from the page cache, and leadership follows latency. So a transfer goes to a cold node,
-  which then reads more and looks slow. One node's count of leaderships changed at seven of fifteen samples.
+  which then reads more and looks slow. One node's count of leaderships changed at six of fifteen samples.
 
 The first run's load on the flush thread was probably not cleaning, as I wrote above, but merges of the small preloaded runs; see [the aged store](aged-store.md).

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 /** Three regions with round trips of 20, 60 and 70 ms, each with nodes, a worker and a client. */
 final class RegionScenarios {
   private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
+  private static final Duration MAX_P99_AFTER_TRANSFER = Duration.ofMillis(330);
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAX_P99 = Duration.ofMillis(150);
 
@@ -235,14 +236,14 @@ final class RegionScenarios {
 
   /**
    * A client's first send to a new leader takes further round trips, for the redirect and the
-   * connection. So {@code clients} then send to every partition, under the limit of a failover.
+   * connection. So {@code clients} then send to every partition, under a higher limit.
    */
   private void waitForLeaders(int regionIndex, int lostIndex, List<Gateway> clients) {
     cluster.waitUntil(
         REGION_NAMES.get(regionIndex) + " leads",
         () -> leadsAllPartitions(regionIndex, lostIndex),
         Operator.TIMEOUT);
-    measureP99("transfer", clients, FAILOVER_TIMEOUT);
+    checkLatency("transfer", clients, MAX_P99_AFTER_TRANSFER);
   }
 
   private boolean leadsAllPartitions(int regionIndex, int ignoredIndex) {

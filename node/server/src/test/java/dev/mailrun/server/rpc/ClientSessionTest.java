@@ -293,6 +293,33 @@ class ClientSessionTest {
     assertThat(harness.appliedCommands.contains(first)).isEqualTo(expectsProposal);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 7000, 7000, 7000", "4, 0, 0, 0", "3, 0, 4000, 5000"})
+  void sendIsLoggedWithTheValidityOfAnEarlierAttempt(
+      int protocolVersion, long doubtMillis, long minExpectedMillis, long maxExpectedMillis)
+      throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    ClientFrame.Builder frame = ClientFrame.newBuilder().setPing(true);
+    frame.getHelloBuilder().setProtocolVersion(protocolVersion).getLineageBuilder();
+    session.onFrame(connection, frame.build().toByteArray());
+    harness.advanceMillis(50);
+    Request.Builder request =
+        frame
+            .addRequestsBuilder()
+            .setCommand(TestCommands.createSend("run"))
+            .setExpiresAtNodeMillis(connection.frames.getLast().getNodeMillis() + 5_000);
+    if (doubtMillis > 0) {
+      request.setDoubtMs(doubtMillis);
+    }
+
+    session.onFrame(connection, frame.build().toByteArray());
+    harness.advanceMillis(50);
+
+    assertThat(harness.appliedCommands.getLast().hasSend()).isTrue();
+    assertThat(harness.appliedCommands.getLast().getSend().getDoubtMs())
+        .isBetween(minExpectedMillis, maxExpectedMillis);
+  }
+
   @Test
   void workerWithNamesAtTheByteLimitAttaches() throws Exception {
     sendWorkerHello(LONGEST_NAME, LONGEST_NAME);
