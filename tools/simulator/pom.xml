@@ -69,7 +69,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${test.jvm.options} @{coverage.agent}</argLine>
+          <argLine>${test.jvm.options} -Xmx4g @{coverage.agent}</argLine>
           <forkCount>0.25C</forkCount>
           <!-- SimulationTest takes longest, and is then among the first to start. -->
           <runOrder>alphabetical</runOrder>

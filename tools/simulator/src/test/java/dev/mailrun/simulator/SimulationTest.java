@@ -1,21 +1,18 @@
 package dev.mailrun.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.fault.ReconfigurationStage;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import picocli.CommandLine;
 
 class SimulationTest {
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 6, 12);
+
   @Test
   void fixedSeedsPassAndExerciseEveryFaultAndMethod() throws Exception {
     SeedCoverage.resetCoverage();
@@ -83,78 +80,12 @@ class SimulationTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource(from = "HELD_BACK_APPEND", to = "EXTREME_TIMEOUTS")
-  void reportedFaultHasExpectedOutcomes(Scenario scenario) {
-    runSeeds(_ -> scenario, 10);
-  }
-
-  @ParameterizedTest
-  @EnumSource(from = "ZONE_RETURN", to = "ZONE_OVERLOAD")
-  void sendsAreServedThroughTheLossAndReturnOfAZone(Scenario scenario) {
-    assertThat(runSeeds(_ -> scenario, 3)).containsKey("zone.served");
-  }
-
-  @Test
-  void slowMachinesStopSettingTheTailLatency() {
-    runSeeds(_ -> Scenario.MIXED_SPEEDS, 4);
-  }
-
-  @Test
-  void sustainedRaceHasBothOutcomes() {
-    Map<String, Long> counters = runSeeds(_ -> Scenario.SUSTAINED_RACE, 2);
-
-    assertThat(counters.get("waits.received")).isGreaterThan(1_000);
-    assertThat(counters.get("waits.timed_out")).isGreaterThan(1_000);
-  }
-
-  @Test
-  void successiveDriftsOfTwoWallClocksLeaveClusterTimeBehindTrueTime() {
-    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.RACE, 4_023_268, null));
-  }
-
-  @Test
-  void backupJournalKeepsEntriesThatASlowDiskAppliesLate() {
-    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.BACKED_UP_MOVES, 70, null));
-  }
-
-  @Test
-  void coordinatorWithAStaleListingStartsNoExport() {
-    assertThatNoException()
-        .isThrownBy(() -> Simulation.run(Scenario.BACKED_UP_HANDOVERS, 316, null));
-  }
-
-  @Test
-  void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
-    assertThatNoException()
-        .isThrownBy(() -> Simulation.run(Scenario.FORMAT_SWEEP, 12_003_796, null));
-  }
-
-  @Test
-  void failureNamesCommandThatRepeatsItsSeed() {
-    String description = new SeedRunner.Failure(Scenario.WORKER_KILLS, 9, new Error()).describe();
-    String[] arguments = description.split("mailrun simulate ", -1)[1].split(" ", -1);
-    StringWriter output = new StringWriter();
-
-    int exitCode =
-        new CommandLine(new SimulateCommand()).setOut(new PrintWriter(output)).execute(arguments);
-
-    assertThat(exitCode).isZero();
-    assertThat(output.toString())
-        .contains("%016x".formatted(Simulation.run(Scenario.WORKER_KILLS, 9, null).traceHash()));
-  }
-
-  private static Map<String, Long> runSeeds(LongFunction<Scenario> getScenario, int seedCount) {
-    SeedRunner.Summary summary = new SeedRunner(getScenario, 3, _ -> {}).run(1, seedCount, 6);
+  static Map<String, Long> runSeeds(LongFunction<Scenario> getScenario, int seedCount) {
+    SeedRunner.Summary summary =
+        new SeedRunner(getScenario, 3, _ -> {}).run(1, seedCount, THREAD_COUNT);
 
     assertThat(summary.failures()).map(SeedRunner.Failure::describe).isEmpty();
     assertThat(summary.passedCount()).isEqualTo(seedCount);
     return summary.counters();
-  }
-
-  @Test
-  void recoveredPartitionServesAfterItsSecondVoterFails() {
-    assertThatNoException()
-        .isThrownBy(() -> Simulation.run(Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 9_100_236, null));
   }
 }
