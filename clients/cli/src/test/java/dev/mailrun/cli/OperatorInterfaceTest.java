@@ -105,9 +105,8 @@ class OperatorInterfaceTest {
     String step = "{'op':'step','name':'book','failUntil':%d}".formatted(Long.MAX_VALUE);
     for (String runId : List.of("bad-1", "bad-2", "bad-3")) {
       String first =
-          runId.equals("bad-3")
-              ? "{'op':'step','name':'charge'}"
-              : "{'op':'claimKey','key':'%s'}".formatted(runId);
+          "{'op':'claimKey','key':'%s'}".formatted(runId)
+              + (runId.equals("bad-3") ? ",{'op':'step','name':'charge'}" : "");
       run(
           "start",
           runId,
@@ -121,13 +120,15 @@ class OperatorInterfaceTest {
     assertThat(run("reset", filter, "--dry-run")).startsWith("Dry run. Runs that would change: 3");
     assertThat(run("reset", "bad-1", "--dry-run")).isEqualTo("Would reset bad-1 to position 1");
     assertThat(run("describe", "bad-1")).doesNotContain("Resets");
-    Result partial = cluster.runCommand("reset", filter, "--position=0");
+    assertThat(cluster.runCommand("reset", filter, "--position=0").output())
+        .contains("Reset runs: 0", "Refused: 3", "the claim of key \"bad-1\"; set force");
+    Result partial = cluster.runCommand("reset", filter, "--position=1");
     assertThat(partial.exitCode()).isEqualTo(ExitCode.FAILED);
     assertThat(partial.output())
         .contains(
             "Reset runs: 2", "Refused: 1", "the completed step \"charge\"; set force", "bad-3");
-    assertThat(run("describe", "bad-1", "--wait=60s")).contains("failed", "1 to position 0");
-    assertThat(run("history", "bad-1", "--reset=1")).contains("claim bad-1", "book");
+    assertThat(run("describe", "bad-1", "--wait=60s")).contains("failed", "1 to position 1");
+    assertThat(run("history", "bad-1", "--reset=1")).contains("book").doesNotContain("claim bad-1");
     String stale =
         "{\"instanceId\": %s, \"closedAt\": %s}"
             .formatted(failed.get("instanceId"), failed.get("closedAt"));
