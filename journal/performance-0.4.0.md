@@ -33,3 +33,20 @@ e3005e08 ran with the default settings, first at 20,000 sends/s. 30,000 was to f
 At 20,000/s the nodes used 4.6 of their six cores. One run cannot tell whether the host or the nodes caused that miss. At 14,000/s,
 18 progress lines of the warm-up showed refusals. [Before the archive](aged-benchmark.md#profile), a send took 258 µs at 10,000/s,
 and no higher rate was tried.
+
+## Aged, before and after the work on compilation and the store
+
+99a4db26 and 6147d15f alternated at 14,000 `long` sends/s, with 45 s of warm-up and 90 s measured, `--preload-time 50s` and both AOT caches. No answer was wrong.
+The host withheld much CPU, unevenly, so **these runs show no gain beyond their ranges**. The first pair had equal waits.
+
+| Build | Host wait, s | Server µs | Ack p99, ms | Refused | KB written; read a send | Every aged condition |
+|---|---|---|---|---|---|---|
+| Before | 758 | 390 | 672 | 111,637 | 17.7; 5.4 | No |
+| After | 750 | 268 | 150 | 0 | 12.6; 5.2 | No |
+| Before | 579 | 481 | 901 | 421,548 | 20.2; 6.1 | Yes |
+| After | 1,050 | 363 | 897 | 197,323 | 16.7; 9.8 | No |
+| Before | 489 | 353 | 485 | 22,007 | 15.7; 4.7 | No |
+| After | 116 | 207 | 22 | 0 | 12.3; 4.9 | Yes |
+
+The condition that failed was `retentionKeepsUp`, probably because the preload outlasted its window. Every run refused over 100,000 sends in its warm-up,
+so the quicker start of [compilation](compilation.md) does not hold for an aged cluster with a cold page cache on such a host.
