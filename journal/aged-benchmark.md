@@ -5,7 +5,7 @@
 Every figure up to 0.3.0 purged closed runs after two minutes, and had its live runs mostly in memory. One node with
 the keys of 50M closed runs, which were not valid runs, had shown about 33 µs more for each replica. The store's redesign
 needed a benchmark with the default retention that takes minutes, and whose answers can be checked.
-[docs/benchmark.md](../docs/benchmark.md#the-aged-cluster) describes the result.
+[docs/reference/benchmark.md](../docs/reference/benchmark.md#the-aged-cluster) describes the result.
 
 ## Design
 

@@ -73,7 +73,7 @@ Each was reproduced at least twice, and did not appear without its trigger. The 
 | 1, 2 | ccf4b130 | Both cases of each take the source's branch. Three other restore tests still pass |
 | 3 | b1fd582b | The gateway and the idle client reveal the restore |
 | 5 | c3bcdde7 | Both directories serve, and a state file still reveals a real restore. Eight disk faults under 15,795 further send attempts gave no violation |
-| 4, 7 | Stated in `docs/replication.md` and the changelog | |
+| 4, 7 | Stated in `docs/internals/replication.md` and the changelog | |
 
 Find 6 was not tested again.
 

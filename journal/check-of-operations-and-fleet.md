@@ -28,13 +28,13 @@ All processes shared five cores of a busy machine, often with a second cluster, 
 
 | Area | Checked |
 |---|---|
-| [Reset and parking](../docs/repair.md) | Without force, no completed or at-most-once step and no send repeats, and nothing ships after a refund. Events are read again in order, and each step saw the final history. Idempotency keys, replies, labels and children's outcomes stand. A refused reset changes no count, and an acknowledged one is durable. Discarded entries stay readable |
-| [Feed](../docs/changes.md) | All readers get the same changes once, in each run's order, and those match the run's state. An expired cursor gets 410 |
-| [Limits](../docs/limits.md) | No sliding second has over 1.2 times the rate plus one starts. The attempts in progress never exceed the count, except those of lost workers |
+| [Reset and parking](../docs/guide/repair.md) | Without force, no completed or at-most-once step and no send repeats, and nothing ships after a refund. Events are read again in order, and each step saw the final history. Idempotency keys, replies, labels and children's outcomes stand. A refused reset changes no count, and an acknowledged one is durable. Discarded entries stay readable |
+| [Feed](../docs/guide/changes.md) | All readers get the same changes once, in each run's order, and those match the run's state. An expired cursor gets 410 |
+| [Limits](../docs/guide/limits.md) | No sliding second has over 1.2 times the rate plus one starts. The attempts in progress never exceed the count, except those of lost workers |
 | [P1 to P6, P8](../docs/guarantees.md) | Acknowledged events keep their sequence and bytes, a duplicate or refusal adds nothing, a race takes one branch, no timeout is early, and every run finishes |
-| [Prefixes and rights](../docs/security.md) | No foreign run, key, dead letter, change or task is reachable. Revocation takes under 10 s |
-| [Erasure](../docs/erasure.md) | Erased data leaves the API, searches, the feed and every replica's files. Duplicates and other runs are unchanged |
-| [Backups](../docs/backup.md) | A restored cluster has the same runs, events, replies, histories and dead letters |
+| [Prefixes and rights](../docs/operations/security.md) | No foreign run, key, dead letter, change or task is reachable. Revocation takes under 10 s |
+| [Erasure](../docs/operations/erasure.md) | Erased data leaves the API, searches, the feed and every replica's files. Duplicates and other runs are unchanged |
+| [Backups](../docs/operations/backup.md) | A restored cluster has the same runs, events, replies, histories and dead letters |
 
 ## Runs
 

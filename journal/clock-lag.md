@@ -100,7 +100,7 @@ network faults failed 4 of 12,000 `mixed` seeds:
   on that peer. I left the simulator's allowances as they are, so these three seeds of that build still fail.
 - 6,000 schedules mixed a wrong minority of 3 to 7 nodes with suspensions, reboots and partitions of any node. Time was
   never ahead. In 32, the possible lag did not cover true time. The three that I traced each had a suspension
-  beside a slow wall clock while other nodes were down, and missed by 0.3 to 1.3 s. The assumption in docs/time.md
+  beside a slow wall clock while other nodes were down, and missed by 0.3 to 1.3 s. The assumption in docs/internals/time.md
   named only a clock that is slow by exactly the suspension.
 
 ## Sleep and `currentTime()`

@@ -54,7 +54,7 @@ quarter of 1,000 seeds.
 - **Suspensions of 2 to 5 ms passed under the step threshold.** Detection now uses 0.5 ms. Two cases
   cannot be seen locally and were taken out of the random test: a suspension within the wall clock's
   1 ms resolution, and one that a backward step cancels before the next reading. The second has its
-  own test and is listed in docs/time.md.
+  own test and is listed in docs/internals/time.md.
 - **A lone node slewed at 1,000 ppm while its uncertainty grew at 500 ppm**, so a restarted peer
   adopted a time 360 ms off. Slewing now adds to the uncertainty.
 - Wrong guess: that a cluster slews at the 1 ms per second of one node. It moved 501 ms in 1,000 s,

@@ -4,7 +4,7 @@
 
 A customer's address stayed on disk after its run was purged. A deletion only hides a row. Its bytes stay in the write-ahead log and its recycled files,
 in the record log, in RocksDB and in the archive, and on an idle cluster nothing replaces them. The target was that they leave every running
-replica within a timeout, at no cost to a cluster that never erases. [docs/erasure.md](../docs/erasure.md) describes the result.
+replica within a timeout, at no cost to a cluster that never erases. [docs/operations/erasure.md](../docs/operations/erasure.md) describes the result.
 
 ## Design
 

@@ -35,7 +35,7 @@ HTTP sends of 1.5 KB seemed to cost four times as much as SDK sends of 256 bytes
 and the HTTP path was suspected. That was a wrong guess: most of the difference goes away when both
 run at the same rate with warm JVMs. Three nodes with 2 cores each of a shared AMD EPYC machine ran
 `--runs 100000 --steady-state --rate 8000 --warmup 25s --duration 15s`; the 1.5 KB rows use the
-webhook options of `docs/benchmark.md`. No answer was wrong.
+webhook options of `docs/reference/benchmark.md`. No answer was wrong.
 
 | Variant | Server CPU per send, µs | Acknowledgement p50, p99, ms |
 |---|---|---|

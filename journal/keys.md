@@ -1,7 +1,7 @@
 # Keys
 
 Most real senders know a tracking number, not a run ID. A table in the application that maps one to the other is a second
-store, and every change of it races with sends: a retry reaches the next order, or an event arrives before the row. [Keys](../docs/keys.md)
+store, and every change of it races with sends: a retry reaches the next order, or an event arrives before the row. [Keys](../docs/guide/keys.md)
 move that table into the engine. The targets were a send to a holder for at most 1.3 times the servers' cost of a send by run ID,
 and one event for 500 subscribers in 250 ms and for 10,000 in 3 s. Only the chosen design was built; the others were rejected by
 argument, and have no figures.

@@ -2,7 +2,7 @@
 
 ## Method
 
-I wrote `docs/getting-started.md` from the other manual pages, and then let a script turn its code
+I wrote `docs/guide/getting-started.md` from the other manual pages, and then let a script turn its code
 blocks into one shell session, changing only the port numbers. Each trial ran in an empty directory
 outside the checkout, with a private Maven repository that held no Mailrun artifact. Chromium
 performed the last step: sign in, open the dead letters, and open the run.

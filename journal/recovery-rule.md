@@ -29,7 +29,7 @@ than the node's co-voters do. In a cluster of three it adds no node, and in a la
 of the node's other groups are additional witnesses. It would help when all of those are unreachable
 as well.
 
-[Rebooted disks](rebooted-disks.md) later added marks outside the cluster's volumes. What remains is listed in `docs/replication.md`. The rollback without a witness cannot be removed:
+[Rebooted disks](rebooted-disks.md) later added marks outside the cluster's volumes. What remains is listed in `docs/internals/replication.md`. The rollback without a witness cannot be removed:
 to B and C it is identical to an intact restart in which the lost writes never happened.
 
 ## Details that turned out to matter

@@ -88,7 +88,7 @@ mailrun bench --addresses ... --workload short --runs 100000 --skew 0 --rate 600
   --split-at 40s,110s,120s,170s --check-after 5s
 ```
 
-The factor was raised at 40 s. East was cut off from 109 s to 169 s, and the change had not settled by then; it had at 219 s. [docs/regions.md](../docs/regions.md#latency)
+The factor was raised at 40 s. East was cut off from 109 s to 169 s, and the change had not settled by then; it had at 219 s. [docs/operations/regions.md](../docs/operations/regions.md#latency)
 has the phases. All 576,274 runs were right. During the outage, a commit needs the 70 ms to west, which explains the median but not the p99. I did not isolate that.
 
 `mailrun verify record --scale 0.3` then ran for 210 s with five replicas, through a cut of east for 40 s and one of west for 25 s. Among 54,147 runs, P1 to P8 and every other

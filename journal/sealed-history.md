@@ -15,7 +15,7 @@ the 80, plus about 10 for compressing and storing the event.
 
 ## The design
 
-`docs/architecture.md` describes the layout. These choices were made by argument, not measured:
+`docs/internals/architecture.md` describes the layout. These choices were made by argument, not measured:
 
 | Question | Chosen | Rejected |
 |---|---|---|

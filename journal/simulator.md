@@ -164,7 +164,7 @@ retention, forced recovery, long steps, zones or large clusters.
 | 1 in 20,000 | A group stayed without a leader | The survivors had logged the promotion of a lost learner, so they were two of four voters. The scenario's operator did not ask for a recovery, and `recover` would have counted two of three and refused | Both now cover a pending promotion |
 | 1 in 20,000 | A run expired 143 ms early | Two nodes started cold, one of them 0.3 s fast. The other was suspended, took the fast one's time, and together they outvoted the third | A resumed node goes no further than its own wall clock, if the two agree within the skew |
 | 1 in 20,000 | A deadline moved by 119 ms with one wrong clock | A reply held back by a partition widened the peer's wall clock bounds, but not its steady clock bounds, which looked like a possible lag | Both keep the bounds of a faster reply |
-| 2 in 20,000 | Acknowledged sends were lost in a rollback | The witness lost power while a slow write from an earlier fault still stalled its disk, so it had stored no position. That is a rollback without a witness | The witness keeps its power in that case, and docs/replication.md now adds the write time to its bound, which widens that assumption |
+| 2 in 20,000 | Acknowledged sends were lost in a rollback | The witness lost power while a slow write from an earlier fault still stalled its disk, so it had stored no position. That is a rollback without a witness | The witness keeps its power in that case, and docs/internals/replication.md now adds the write time to its bound, which widens that assumption |
 | 1 in 100,000 | Log stamps 0.3 s ahead of true time | A node started cold with a clock 0.3 s fast, and its steady clock kept the error after the correction. It then confirmed an equal step of the other node's wall clock | Only a peer whose two clocks agree confirms a catch-up |
 | 1 in 100,000 | A partition had no leader with one node down | A leader sent a learner's promotion to one voter, lost it in a power loss, and was elected again. Its new term reached only the learner. That voter needed three votes of four, and the learner refused its older log but never campaigned | A learner that refuses an outdated candidate [campaigns itself](consensus-implementation.md), and hands over after its first commit |
 

@@ -473,9 +473,9 @@ class OperatorInterfaceTest {
     startLimitedRun("metrics");
     String metrics = http.get("/metrics").text();
     String documents =
-        Files.readString(Path.of("../../docs/monitoring.md"))
-            + Files.readString(Path.of("../../docs/alerts.yml"))
-            + new ObjectMapper().readTree(Path.of("../../docs/dashboard.json").toFile());
+        Files.readString(Path.of("../../docs/operations/monitoring.md"))
+            + Files.readString(Path.of("../../docs/operations/alerts.yml"))
+            + new ObjectMapper().readTree(Path.of("../../docs/operations/dashboard.json").toFile());
     List<String> names =
         Pattern.compile("\\b(mailrun|process|jvm)_[a-z_]+")
             .matcher(documents)

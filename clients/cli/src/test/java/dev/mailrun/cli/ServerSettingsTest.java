@@ -60,7 +60,7 @@ class ServerSettingsTest {
   @Test
   void theDocsListEverySettingWithItsDefault() throws Exception {
     String defaults = TestCluster.runInProcess("server", "--check").output();
-    String documentation = Files.readString(Path.of("../../docs/configuration.md"));
+    String documentation = Files.readString(Path.of("../../docs/reference/configuration.md"));
     assertThat(defaults.lines())
         .contains("listen = 127.0.0.1")
         .allSatisfy(

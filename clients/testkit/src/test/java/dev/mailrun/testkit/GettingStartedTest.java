@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
-/** Compiles the project of docs/getting-started.md and runs its test. */
+/** Compiles the project of docs/guide/getting-started.md and runs its test. */
 final class GettingStartedTest {
   private static final List<String> FILE_NAMES =
       List.of("OrderWorkflow.java", "OrderWorker.java", "OrderWorkflowTest.java");
@@ -30,7 +30,7 @@ final class GettingStartedTest {
       throws Exception {
     List<String> blocks =
         Pattern.compile("```java\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../..", "docs", "getting-started.md")))
+            .matcher(Files.readString(Path.of("../..", "docs", "guide", "getting-started.md")))
             .results()
             .map(match -> match.group(1))
             .toList();

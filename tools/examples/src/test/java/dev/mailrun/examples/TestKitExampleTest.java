@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The examples of docs/testing-workflows.md. */
+/** The examples of docs/guide/testing-workflows.md. */
 class TestKitExampleTest {
   /** The output of {@code mailrun history --export} for a paid shipment that awaits customs. */
   private static final Path EXPORT_FILE = Path.of("src/test/resources/order-17.json");

@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     footer =
         "%nEach option can also be an environment variable (MAILRUN_DATA_DIR) or a line of the"
             + " --config file (data-dir = DIR). A flag overrides a variable, which overrides the"
-            + " file. docs/configuration.md lists the defaults.")
+            + " file. docs/reference/configuration.md lists the defaults.")
 public final class ServerCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * What one release stored: an archive of a killed one-node cluster with the HTTP answers that it
- * gave, its backup, and exported histories. See docs/testing.md for how to add one.
+ * gave, its backup, and exported histories. See docs/internals/testing.md for how to add one.
  */
 record Fixture(String release) {
   /** Timeouts and retention periods must not end while the fixture is in use. */

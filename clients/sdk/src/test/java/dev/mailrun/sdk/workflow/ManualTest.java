@@ -27,7 +27,7 @@ final class ManualTest {
       """;
 
   @ParameterizedTest
-  @ValueSource(strings = {"README.md", "docs/workflows.md", "docs/patterns.md"})
+  @ValueSource(strings = {"README.md", "docs/guide/workflows.md", "docs/guide/patterns.md"})
   void everyJavaBlockCompiles(String page, @TempDir Path directory) throws IOException {
     String manual = Files.readString(Path.of("../..", page));
     List<String> blocks =

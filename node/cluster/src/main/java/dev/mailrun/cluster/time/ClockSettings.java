@@ -3,7 +3,7 @@ package dev.mailrun.cluster.time;
 import java.time.Duration;
 
 /**
- * Settings of cluster time. docs/time.md states the assumptions behind them.
+ * Settings of cluster time. docs/internals/time.md states the assumptions behind them.
  *
  * @param sampleInterval the period of clock requests once time is confirmed
  * @param maxSkew the largest difference between clocks that still agree

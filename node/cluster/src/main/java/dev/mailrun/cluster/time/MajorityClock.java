@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * takes a peer's: a partition with two live replicas must have time whatever else is down.
  *
  * <p>Time goes back only with a new {@link TimeEpoch}, in which the wall clocks establish it again.
- * docs/time.md lists the assumptions.
+ * docs/internals/time.md lists the assumptions.
  */
 public final class MajorityClock implements ClusterClock, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(MajorityClock.class);

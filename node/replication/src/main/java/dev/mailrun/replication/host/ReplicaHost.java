@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hosts all Raft groups of one node on one write-ahead log, one store and one connection per peer.
- * After {@link #open} it is confined to the loop. See docs/replication.md.
+ * After {@link #open} it is confined to the loop. See docs/internals/replication.md.
  */
 public final class ReplicaHost implements ReplicaManager {
 

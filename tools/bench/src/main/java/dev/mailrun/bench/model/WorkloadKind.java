@@ -4,7 +4,7 @@ import dev.mailrun.examples.JourneyWorkflow;
 import dev.mailrun.examples.ShipmentWorkflow;
 import java.util.Locale;
 
-/** The standard workloads, which docs/benchmark.md describes. */
+/** The standard workloads, which docs/reference/benchmark.md describes. */
 public enum WorkloadKind {
   SHORT(ShipmentWorkflow.NAME, 256, ShipmentLedger.EVENTS_PER_RUN),
   LONG(JourneyWorkflow.NAME, 1_000, 50),
