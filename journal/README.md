@@ -1,7 +1,7 @@
 # Journal
 
 Each note records one design decision: the problem, every option with its numbers, what failed, and why one was chosen. Notes are
-history, so they name files, figures and behaviour as they were at the time. The [manual](../README.md#documentation) describes the present.
+history, so they name files, figures and behaviour as they were at the time. The [manual](../docs/README.md) describes the present.
 
 [`bugs/`](bugs) has a note on each bug. The reproduction scripts that those notes name were replaced by regression tests; `git show
 b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproductions) keeps those that no test covers.
@@ -144,6 +144,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Independent check of keys, the archive and continuous backups](check-of-keys-and-storage.md)
 - [Tests of the cluster faults of 0.1.0](cluster-fault-audit.md)
 - [An independent check of the core under faults](core-check.md)
+- [Past runs that the manual used to describe](figures-from-the-manual.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Check of handler fixes against the release](handler-fault-check.md)
 - [What the code assumes of its libraries](library-audit.md)

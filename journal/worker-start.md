@@ -30,7 +30,7 @@ From launch to the completion of one waiting run, five alternating starts on two
 | Variant | ms |
 |---|---|
 | No cache | 1,374; 1,324; 1,484; 1,323; 1,483 |
-| The two commands of [the manual](../docs/guide/workflows.md#start-up-time) | 642; 761; 689; 673; 754 |
+| The two commands of [the manual](../docs/guide/workers.md#start-up-time) | 642; 761; 689; 673; 754 |
 | `mailrun worker`, with its launcher | 764; 877; 775; 918; 853 |
 
 **Loading Jackson on a second thread** beside Netty gained nothing that showed: medians of 1,438 ms

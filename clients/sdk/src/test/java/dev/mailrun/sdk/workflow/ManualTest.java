@@ -27,7 +27,14 @@ final class ManualTest {
       """;
 
   @ParameterizedTest
-  @ValueSource(strings = {"README.md", "docs/guide/workflows.md", "docs/guide/patterns.md"})
+  @ValueSource(
+      strings = {
+        "README.md",
+        "docs/guide/workflows.md",
+        "docs/guide/workers.md",
+        "docs/guide/deploying.md",
+        "docs/guide/patterns.md"
+      })
   void everyJavaBlockCompiles(String page, @TempDir Path directory) throws IOException {
     String manual = Files.readString(Path.of("../..", page));
     List<String> blocks =
