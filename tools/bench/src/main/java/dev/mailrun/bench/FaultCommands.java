@@ -4,6 +4,7 @@ import dev.mailrun.bench.model.Findings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +50,9 @@ final class FaultCommands {
               exit.completeOnTimeout(NO_EXIT_CODE, timeout.toMillis(), TimeUnit.MILLISECONDS)
                   .join();
           if (exitCode != 0) {
+            List<ProcessHandle> descendants = process.descendants().toList();
             process.destroy();
+            descendants.forEach(ProcessHandle::destroy);
             String outcome = exitCode == NO_EXIT_CODE ? "timed out" : "exited with " + exitCode;
             findings.addIncompleteCheck("the fault", "'" + command + "' " + outcome);
           }

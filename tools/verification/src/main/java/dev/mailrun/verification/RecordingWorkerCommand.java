@@ -4,6 +4,8 @@ import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.verification.trace.TraceWriter;
 import dev.mailrun.verification.workload.RecordingWorkflows;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,7 +28,19 @@ final class RecordingWorkerCommand implements Callable<Integer> {
     var trace = new TraceWriter(traceDirectory, "worker");
     Worker worker = RecordingWorkflows.startWorker(access.createAccess(), trace, release);
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close));
+    Thread.ofPlatform().daemon().start(RecordingWorkerCommand::exitAtInputEnd);
     worker.awaitTermination();
     return 0;
+  }
+
+  /** The parent holds the pipe of the standard input until it exits or is killed. */
+  private static void exitAtInputEnd() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Runtime.getRuntime().exit(1);
+    }
   }
 }

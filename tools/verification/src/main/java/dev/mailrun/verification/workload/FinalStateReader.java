@@ -6,8 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.sdk.EventInfo;
 import dev.mailrun.sdk.HistoryItem;
 import dev.mailrun.sdk.MailrunClient;
-import dev.mailrun.sdk.OutcomeUnknownException;
-import dev.mailrun.sdk.RequestRefusedException;
 import dev.mailrun.sdk.RunFilter;
 import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.RunState;
@@ -23,8 +21,6 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,28 +28,26 @@ import java.util.stream.Stream;
  * that is still open or unreadable at the settle timeout is left for the checker to report.
  */
 final class FinalStateReader {
-  private static final int MAX_CONCURRENT_RUN_COUNT = 500;
   private static final int MAX_PAYLOAD_READS_PER_RUN = 4;
-  private static final long POLL_INTERVAL_MILLIS = 250;
 
   private final MailrunClient client;
   private final TraceWriter trace;
-  private final Duration settleTimeout;
+  private final Poller poller;
   private final long settleDeadlineMillis;
 
   FinalStateReader(MailrunClient client, TraceWriter trace, Duration settleTimeout) {
     this.client = client;
     this.trace = trace;
-    this.settleTimeout = settleTimeout;
+    poller = new Poller(settleTimeout);
     settleDeadlineMillis = TrueTime.getMillis() + settleTimeout.toMillis();
   }
 
   void readRuns(Stream<String> runIds) throws InterruptedException {
-    readAll(runIds, this::tryReadRun);
+    poller.pollAll(runIds, this::tryReadRun);
   }
 
   void readKeys(Stream<String> keys) throws InterruptedException {
-    readAll(
+    poller.pollAll(
         keys,
         key -> {
           KeyReadBack readBack = KeyScenario.readBack(client, key);
@@ -64,23 +58,14 @@ final class FinalStateReader {
         });
   }
 
-  private void readAll(Stream<String> ids, Predicate<String> tryRead) throws InterruptedException {
-    try (var tasks = new TaskGroup(MAX_CONCURRENT_RUN_COUNT)) {
-      for (Iterator<String> iterator = ids.iterator(); iterator.hasNext(); ) {
-        String id = iterator.next();
-        tasks.startTask(() -> pollUntilDone(() -> tryRead.test(id)));
-      }
-    }
-  }
-
   void waitForFollowUpRuns() throws InterruptedException {
     RunFilter filter =
         RunFilter.ALL.withWorkflow(RecordingWorkflows.FOLLOW_UP).withState(RunState.RUNNING);
-    pollUntilDone(() -> client.listRuns(filter).findAny().isEmpty());
+    poller.pollUntilDone(() -> client.listRuns(filter).findAny().isEmpty());
   }
 
   void readDeadLetters(String runIdPrefix) throws InterruptedException {
-    pollUntilDone(
+    poller.pollUntilDone(
         () -> {
           client
               .listDeadLetters()
@@ -93,21 +78,6 @@ final class FinalStateReader {
                               .setListedDeadLetter(letter.event().sequence())));
           return true;
         });
-  }
-
-  private void pollUntilDone(BooleanSupplier attempt) throws InterruptedException {
-    long deadlineMillis = TrueTime.getMillis() + settleTimeout.toMillis();
-    while (!tryAttempt(attempt) && TrueTime.getMillis() < deadlineMillis) {
-      Thread.sleep(POLL_INTERVAL_MILLIS);
-    }
-  }
-
-  private static boolean tryAttempt(BooleanSupplier attempt) {
-    try {
-      return attempt.getAsBoolean();
-    } catch (RequestRefusedException | OutcomeUnknownException e) {
-      return false;
-    }
   }
 
   private boolean tryReadRun(String runId) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -28,7 +29,8 @@ import java.util.function.Predicate;
 record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceWriter trace) {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
   private static final long MAX_BACKOFF_MILLIS = 400;
-  private static final int MAX_POLL_COUNT = 600;
+  private static final Duration POLL_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration PARKING_TIMEOUT = Duration.ofMinutes(10);
 
   /** One call, which completes the record of its attempt. */
   private interface Attempt {
@@ -147,8 +149,15 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
 
   /** Reads the run twice a second until it meets {@code condition}. Returns false on a timeout. */
   boolean waitUntil(Predicate<RunView> condition) throws InterruptedException {
-    for (int count = 0; count < MAX_POLL_COUNT; count++) {
-      Thread.sleep(500);
+    return waitUntil(condition, _ -> 500);
+  }
+
+  /** Sleeps before each read for the time that {@code getDelayMillis} returns for its index. */
+  boolean waitUntil(Predicate<RunView> condition, IntToLongFunction getDelayMillis)
+      throws InterruptedException {
+    long deadlineMillis = TrueTime.getMillis() + POLL_TIMEOUT.toMillis();
+    for (int index = 0; TrueTime.getMillis() < deadlineMillis; index++) {
+      Thread.sleep(getDelayMillis.applyAsLong(index));
       if (condition.test(readRun(sdk))) {
         return true;
       }
@@ -162,7 +171,8 @@ record RunDriver(String runId, SdkEndpoint sdk, List<HttpEndpoint> nodes, TraceW
    */
   void watchForParking() throws InterruptedException {
     Status status = Status.STATUS_UNSPECIFIED;
-    for (int count = 0; count < MAX_POLL_COUNT && !Conventions.isClosed(status); count++) {
+    long deadlineMillis = TrueTime.getMillis() + PARKING_TIMEOUT.toMillis();
+    while (!Conventions.isClosed(status) && TrueTime.getMillis() < deadlineMillis) {
       Thread.sleep(1_000);
       TraceRecord.Builder record = attemptRead(sdk);
       status = record.getRead().getStatus();

@@ -17,7 +17,6 @@ final class TimeoutScenarios {
   private static final long RACE_LEAD_MILLIS = 1_000;
   private static final long RACE_SPREAD_MICROS = 4_000;
   private static final int STORM_PROBE_INTERVAL = 50;
-  private static final int MAX_POLL_COUNT = 600;
 
   private TimeoutScenarios() {}
 
@@ -41,9 +40,7 @@ final class TimeoutScenarios {
     run.startRun(createScript(waitUntil(deadlineMillis, "payment", true), STEP).setInStorm(true));
     if (ThreadLocalRandom.current().nextInt(STORM_PROBE_INTERVAL) == 0) {
       TrueTime.sleepUntilMicros((deadlineMillis + 10) * 1_000);
-      for (int count = 0; count < MAX_POLL_COUNT && !isPastWait(run.readRun(run.sdk())); count++) {
-        Thread.sleep(10L * (count + 1));
-      }
+      run.waitUntil(TimeoutScenarios::isPastWait, readIndex -> 10L * readIndex);
       run.sendEvent(run.sdk(), "payment", "late");
     }
   }
