@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>tools/test-support</module>
     <module>api/protocol</module>
     <module>node/transport</module>
     <module>core/raft</module>
@@ -133,12 +134,6 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -47,15 +47,22 @@ Neither held the limit in every run. The first would leave a busy machine withou
 
 ## Test
 
-`FaultRunnerTest.timeoutsAreOnTimeBeforeTheNodesHaveCompiledTheirCode` is expected to fail. It forces the state with `-Xint`, under storms of 2,000.
-With storms of half that size the p99 was 439 ms.
+`SlowNodeStormTest.timeoutsAreOnTimeBeforeTheNodesHaveCompiledTheirCode` is expected to fail. Each task of six simulated nodes takes a fixed time, and
+40 readers poll a storm of 2,000. The test uses 600 µs. That number is an assumption, and a second test shows that the storm passes at 40 µs.
 
-An attempt in the simulator did not show the bug. After an outage of 30 s, a new worker got 15,000 overdue runs, while it and all three
+| Each task, µs | 40 | 400 | 600 | 1,200 |
+|---|---|---|---|---|
+| Longest decision, ms (limit 100) | 16 | 105 | 258 | 28,221 |
+
+It replaces a test of real nodes under `-Xint`, whose p99 was 439 ms with storms of 1,000. That test was wrong: its load was an open loop above the nodes'
+capacity, so its duration depended on the machine. On two cores the cluster took 96 s to become healthy, and the runner exhausted its heap after 212 s.
+On a slower build machine it hit the test's timeout, which counted as the expected failure, and its nodes outlived the killed runner.
+
+An earlier attempt in the simulator did not show the bug. After an outage of 30 s, a new worker got 15,000 overdue runs, while it and all three
 nodes were paused after every 3 ms of running, as by a busy kernel scheduler:
 
 | Each pause, ms | None | 0 to 10 | 0 to 30 | 0 to 60 |
 |---|---|---|---|---|
 | Time until the last handler, ms (limit 5,000) | 274 | 863 | 987 | 996 |
 
-So in this one seed, the protocols did not amplify short stalls into a missed limit. The simulator charges no CPU time for work, and
-a test that assigned a cost to it would fail only by the choice of that number. None was added.
+So in this one seed, the protocols did not amplify short stalls into a missed limit.

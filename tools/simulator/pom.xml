@@ -45,6 +45,12 @@
       <version>${jacoco.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.mailrun</groupId>
+      <artifactId>mailrun-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -78,6 +78,18 @@
       <version>2.2.38</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.mailrun</groupId>
+      <artifactId>mailrun-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

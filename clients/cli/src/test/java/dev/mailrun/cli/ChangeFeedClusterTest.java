@@ -85,7 +85,7 @@ class ChangeFeedClusterTest {
         }
         assertThat(printed).isEqualTo(expectedTypesByRunId);
       } finally {
-        follower.destroy();
+        TestProcesses.killTrees(List.of(follower.toHandle()));
       }
       checkRefusals(http, client.readChanges(null, ChangeOptions.ALL).cursor());
     }

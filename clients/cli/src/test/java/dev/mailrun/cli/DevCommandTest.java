@@ -1,5 +1,6 @@
 package dev.mailrun.cli;
 
+import static dev.mailrun.cli.TestProcesses.waitUntilEnded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -40,8 +41,7 @@ class DevCommandTest {
 
   @AfterEach
   void killProcesses() throws Exception {
-    processes.forEach(ProcessHandle::destroyForcibly);
-    waitUntilEnded(processes);
+    TestProcesses.killTrees(processes);
   }
 
   @Test
@@ -75,7 +75,7 @@ class DevCommandTest {
 
     dev.destroy();
     dev.waitFor();
-    assertThat(processes).noneMatch(DevCommandTest::isRunning);
+    assertThat(processes).noneMatch(TestProcesses::isRunning);
     assertThat(installation.run(ENVIRONMENT, createArguments(2)).error())
         .contains("at least --nodes 3");
   }
@@ -86,7 +86,7 @@ class DevCommandTest {
     waitForClusterFile(dev);
     assertThat(installation.run(ENVIRONMENT, createArguments(1)).error())
         .contains("Another 'mailrun dev'");
-    assertThat(processes).hasSize(3).allMatch(DevCommandTest::isRunning);
+    assertThat(processes).hasSize(3).allMatch(TestProcesses::isRunning);
     dev.destroyForcibly();
     waitUntilEnded(processes);
   }
@@ -154,15 +154,5 @@ class DevCommandTest {
 
   private static TestHttp getHttp(JsonNode cluster, int nodeIndex) {
     return new TestHttp(cluster.path("nodes").path(nodeIndex).path("httpUrl").asText());
-  }
-
-  private static void waitUntilEnded(List<ProcessHandle> handles) throws Exception {
-    TestCluster.waitUntil(
-        "the processes end", () -> handles.stream().noneMatch(DevCommandTest::isRunning));
-  }
-
-  /** An orphan that has ended counts as alive until init reaps it, but has no executable. */
-  private static boolean isRunning(ProcessHandle process) {
-    return process.isAlive() && process.info().command().isPresent();
   }
 }

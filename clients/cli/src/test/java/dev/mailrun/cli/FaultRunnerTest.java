@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short runs of {@code mailrun verify faults}. */
 class FaultRunnerTest {
@@ -60,38 +63,41 @@ class FaultRunnerTest {
     }
   }
 
-  /** {@code -Xint} holds the nodes in the state of a JVM whose compilers get no CPU. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/k20-limits-without-spare-cpu.md",
-      withExceptions = AssertionError.class)
-  void timeoutsAreOnTimeBeforeTheNodesHaveCompiledTheirCode(@TempDir Path directory)
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesAndWorkersEndWithTheRunner(boolean usesSigkill, @TempDir Path directory)
       throws Exception {
-    TestInstallation.Result result =
+    Path output = directory.resolve("output");
+    ProcessBuilder builder =
         new TestInstallation(directory)
-            .run(
-                ENVIRONMENT,
+            .createProcess(
                 "verify",
                 "faults",
-                "--output-dir=" + directory.resolve("output"),
+                "--output-dir=" + output,
                 "--base-port=" + TestPorts.findFreePorts(30),
                 "--faults=kill-workers",
-                "--fault-interval=15s",
-                "--scale=0.01",
-                "--rate=hot=0",
-                "--rate=storm=400",
-                "--storm-period=5s",
-                "--workers=1",
-                "--server-option=-J-Xint",
-                "--server-option=--warm-up=0s");
+                "--fault-interval=10m",
+                "--scale=0.001",
+                "--workers=1")
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("runner.log").toFile());
+    builder.environment().putAll(ENVIRONMENT);
+    ProcessHandle runner = builder.start().toHandle();
+    var processes = new ArrayList<>(List.of(runner));
+    try {
+      TestCluster.waitUntil(
+          "three nodes and a worker run", () -> listJvms(runner.children()).size() == 4);
+      processes.addAll(listJvms(runner.children()));
 
-    String verdict =
-        result
-            .output()
-            .lines()
-            .filter(line -> line.startsWith("TIMER_LATENESS"))
-            .findFirst()
-            .orElseThrow(() -> new IllegalStateException("no verdict in " + result));
-    assertThat(verdict).containsPattern("^TIMER_LATENESS +[1-9][0-9,]* +0 ");
+      assertThat(usesSigkill ? runner.destroyForcibly() : runner.destroy()).isTrue();
+
+      TestProcesses.waitUntilEnded(processes);
+    } finally {
+      TestProcesses.killTrees(processes);
+    }
+  }
+
+  private static List<ProcessHandle> listJvms(Stream<ProcessHandle> processes) {
+    return processes.filter(child -> child.info().command().orElse("").endsWith("/java")).toList();
   }
 }

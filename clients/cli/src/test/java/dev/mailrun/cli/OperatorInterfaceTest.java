@@ -308,7 +308,7 @@ class OperatorInterfaceTest {
     builder
         .environment()
         .putAll(Map.of("LC_ALL", "C", "MAILRUN_URL", cluster.getLayout().getHttpUrl(0)));
-    assertThat(builder.start().waitFor()).isZero();
+    assertThat(TestProcesses.waitForExit(builder.start())).isZero();
     assertThat(http.get(TestHttp.getRunPath("世")).status()).isEqualTo(200);
   }
 

@@ -47,7 +47,7 @@ final class PublishedSdkIT {
       try {
         application.waitFor(TestCluster.TIMEOUT);
       } finally {
-        application.destroyForcibly();
+        TestProcesses.killTrees(List.of(application.toHandle()));
       }
     }
     assertThat(Files.readString(output)).contains("test kit: 950", "node: 950");

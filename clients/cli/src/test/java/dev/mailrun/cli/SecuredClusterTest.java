@@ -138,10 +138,11 @@ class SecuredClusterTest {
               change -> change.path("action").asText() + " by " + change.path("tokenName").asText())
           .containsExactly(
               "hold_timeouts by admin", "release_timeouts by admin", "cancel by admin");
-    } finally {
       gateway.destroy();
+      assertThat(gateway.waitFor(TestCluster.TIMEOUT)).isTrue();
+    } finally {
+      TestProcesses.killTrees(List.of(gateway.toHandle()));
     }
-    assertThat(gateway.waitFor(TestCluster.TIMEOUT)).isTrue();
   }
 
   /** Returns the whole response, or an empty string if the port is not open. */

@@ -10,7 +10,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,12 +69,8 @@ public final class TestInstallation {
     ProcessBuilder builder = createProcess(arguments);
     builder.environment().putAll(environment);
     Process process = builder.redirectOutput(output.toFile()).redirectError(error.toFile()).start();
-    try {
-      assertThat(process.waitFor(Duration.ofMinutes(4))).as("%s ends", builder.command()).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
-    return new Result(process.exitValue(), Files.readString(output), Files.readString(error));
+    int exitCode = TestProcesses.waitForExit(process);
+    return new Result(exitCode, Files.readString(output), Files.readString(error));
   }
 
   private static void copyScript(Path source, Path target) throws IOException {

@@ -150,7 +150,7 @@ final class SpringBootJarIT {
               Files.readString(output), Files.readString(directory.resolve("node.log")))
           .isZero();
     } finally {
-      process.destroyForcibly();
+      process.destroyForcibly().waitFor();
     }
     return Files.readString(output);
   }

@@ -3,6 +3,7 @@ package dev.mailrun.values;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -13,6 +14,7 @@ import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import dev.mailrun.sdk.internal.migration.EarlierRules;
+import dev.mailrun.testing.ExpectedToFail;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -22,7 +24,6 @@ import java.util.Optional;
 import lombok.Getter;
 import lombok.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openapitools.jackson.nullable.JsonNullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -239,10 +240,14 @@ final class ClassShapeTest {
   }
 
   @Test
-  @ExpectedToFail("The element is decoded as null, and not as an instance that wraps null")
+  @ExpectedToFail(
+      reason = "The element is refused as null, and not decoded as an instance that wraps null",
+      messagePattern = "field /items: .* contains null")
   void valueClassInAListMayWrapNull() {
-    assertThat(Json.decodeText("{\"items\":[null]}", Remarks.class).getItems())
-        .doesNotContainNull();
+    Remarks remarks =
+        assertDoesNotThrow(() -> Json.decodeText("{\"items\":[null]}", Remarks.class));
+
+    assertThat(remarks.getItems()).doesNotContainNull();
   }
 
   @Value

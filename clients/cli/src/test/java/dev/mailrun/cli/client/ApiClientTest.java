@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.cli.TestCluster;
 import dev.mailrun.cli.TestInstallation;
+import dev.mailrun.cli.TestProcesses;
 import dev.mailrun.cli.common.ExitCode;
 import java.io.File;
 import java.net.InetAddress;
@@ -144,10 +145,10 @@ class ApiClientTest extends ScriptedServerTestBase {
             .redirectOutput(new File("/dev/full"))
             .start();
 
+    assertThat(TestProcesses.waitForExit(process)).isEqualTo(expectedStatus);
     assertThat(process.getErrorStream())
         .asString(UTF_8)
         .contains("could not be written", expectedAdvice);
-    assertThat(process.waitFor()).isEqualTo(expectedStatus);
   }
 
   /** The shell creates the argument, because the encoding of this JVM's arguments is unknown. */
@@ -175,7 +176,8 @@ class ApiClientTest extends ScriptedServerTestBase {
     builder.environment().keySet().removeIf(name -> name.startsWith("LC_"));
     String script = variables + " bin/mailrun cancel \"$(printf \"$0\")\" --url=" + url;
 
-    assertThat(builder.command("bash", "-c", script, escapedRunId).start().waitFor())
+    assertThat(
+            TestProcesses.waitForExit(builder.command("bash", "-c", script, escapedRunId).start()))
         .isEqualTo(expectedStatus);
     assertThat(paths).isEqualTo(Stream.ofNullable(expectedPath).toList());
   }

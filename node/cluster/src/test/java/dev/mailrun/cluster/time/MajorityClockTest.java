@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.mailrun.cluster.time.ClockSimulation.Node;
+import dev.mailrun.testing.ExpectedToFail;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MajorityClockTest {
   private static final long TIGHT_MILLIS = 9;
@@ -164,7 +164,9 @@ class MajorityClockTest {
   }
 
   @Test
-  @ExpectedToFail("A rebooted node cannot tell its peer's suspension from a step of both clocks")
+  @ExpectedToFail(
+      reason = "A rebooted node cannot tell its peer's suspension from a step of both clocks",
+      messagePattern = "node 0 has .*possibleLagMillis=600\\d{3},")
   void suspendedSurvivorTakesTheTimeOfRebootedNode() {
     verifySuspendedSurvivorTakesTheTime(Node::start);
   }
@@ -339,7 +341,9 @@ class MajorityClockTest {
   }
 
   @Test
-  @ExpectedToFail("One wall clock alone does not bound an interval that is held without a majority")
+  @ExpectedToFail(
+      reason = "One wall clock alone does not bound an interval that is held without a majority",
+      messagePattern = "less than or equal to:\\s+5000L")
   void intervalStaysBoundedWithoutMajorityBesideAWrongWallClock() {
     var cluster = new ClockSimulation(5, 1).startAll();
     cluster.nodes.subList(2, 5).forEach(Node::kill);

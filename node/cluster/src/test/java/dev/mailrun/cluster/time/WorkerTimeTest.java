@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.time.ClockSimulation.Node;
 import dev.mailrun.protocol.MachineUptime;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker that kept running shows a node that it was suspended. */
 class WorkerTimeTest {
@@ -175,7 +175,9 @@ class WorkerTimeTest {
 
   /** During a possible lag, a new leader measures an outage only with such a machine. */
   @Test
-  @ExpectedToFail("Each node samples only four peers")
+  @ExpectedToFail(
+      reason = "Each node samples only four peers",
+      messagePattern = "to contain at least one of")
   void anyTwoOfManyNodesReportTheUptimeOfACommonMachine() {
     var cluster = new ClockSimulation(25, 1).startAll();
 
@@ -256,7 +258,9 @@ class WorkerTimeTest {
   }
 
   @Test
-  @ExpectedToFail("No clock tells a suspension of all machines from a step of their wall clocks")
+  @ExpectedToFail(
+      reason = "No clock tells a suspension of all machines from a step of their wall clocks",
+      messagePattern = "possibleLagMillis=20000,")
   void lagEndsWithinFiveSecondsWithoutAWitness() {
     var cluster = new ClockSimulation(3, 1).startAll();
     cluster.suspend(cluster.nodes, ofSeconds(20));

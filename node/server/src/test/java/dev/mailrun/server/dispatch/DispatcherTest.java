@@ -32,6 +32,7 @@ import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
+import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -512,7 +512,9 @@ class DispatcherTest {
   }
 
   @Test
-  @ExpectedToFail("A dead worker looks like one that waits for its TLS handshake")
+  @ExpectedToFail(
+      reason = "A dead worker looks like one that waits for its TLS handshake",
+      messagePattern = "Expected size: 1 but was: 0")
   void holdForADeadWorkerEndsWithinFiveSecondsWhileHandshakesArePending() {
     harness.dispatcher.addPendingHandshakes(1);
 

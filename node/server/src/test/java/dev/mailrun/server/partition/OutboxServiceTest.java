@@ -8,13 +8,13 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxServiceTest {
   private final LeaderHarness harness = new LeaderHarness();
@@ -110,7 +110,9 @@ class OutboxServiceTest {
   }
 
   @Test
-  @ExpectedToFail("Each destination may hold one delivery, however many are unavailable")
+  @ExpectedToFail(
+      reason = "Each destination may hold one delivery, however many are unavailable",
+      messagePattern = "waiters of the read budget")
   void manyUnavailablePartitionsLeaveRoomInTheReadBudget() {
     assertReadsAreNotDelayed(90, 1);
   }
@@ -132,7 +134,7 @@ class OutboxServiceTest {
     for (int sample = 0; sample < 40; sample++) {
       harness.advanceMillis(100);
       ReadBudget.Reservation reservation = share.createEmptyReservation();
-      assertThat(share.hasWaiters()).isFalse();
+      assertThat(share.hasWaiters()).as("waiters of the read budget").isFalse();
       assertThat(reservation.tryGrowTo(4 << 20)).isTrue();
       reservation.releaseBytes();
     }

@@ -14,6 +14,7 @@ import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.ManualConnection;
@@ -29,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One worker serves so many nodes that each has a window of a few tasks, which keeps changing. */
 class CreditTest {
@@ -335,7 +335,9 @@ class CreditTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/repeated-worker-losses.md")
+  @ExpectedToFail(
+      reason = "journal/bugs/repeated-worker-losses.md",
+      messagePattern = "Expecting AtomicInteger\\(1?\\d\\) to have value")
   void runsThatManyUnrelatedLossesHitStartWithinFiveSeconds() {
     var startCount = new AtomicInteger();
     Workflow<Integer, ?> handler = (context, input) -> 0;

@@ -13,6 +13,7 @@ import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.testing.ExpectedToFail;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps, markers, divergence and suspension, against the real state machine. */
 @ParameterizedClass(name = "threaded = {0}")
@@ -267,7 +267,9 @@ final class StepReplayTest {
   }
 
   @Test
-  @ExpectedToFail("the SDK cannot tell a step in finally from one in a catch block that rethrows")
+  @ExpectedToFail(
+      reason = "the SDK cannot tell a step in finally from one in a catch block that rethrows",
+      messagePattern = "history_length: 3.*but was: RUN_STATUS_RUNNING")
   void fixedCodeDecodesAnEventWhoseErrorHasPassedAStepInFinally() {
     harness.run(createUnlockingHandler(Long.class));
     harness.send(FIRST, 9.5);

@@ -12,6 +12,7 @@ import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -34,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What depends on handler threads: the cache, timeouts, concurrency and lost tasks. */
 final class ThreadedWorkerTest {
@@ -554,7 +554,9 @@ final class ThreadedWorkerTest {
 
   /** The pacer limits how fast such steps start, but not how many end at one instant. */
   @Test
-  @ExpectedToFail("steps whose first result has not arrived have no memory bound")
+  @ExpectedToFail(
+      reason = "steps whose first result has not arrived have no memory bound",
+      messagePattern = "less than or equal to:\\s+2L")
   void runningStepsOfUnknownResultSizeFitInTheMemoryBudget() {
     var pacer = new StepPacer(Step.of("export", String.class, step -> ""), 2 << 20);
 

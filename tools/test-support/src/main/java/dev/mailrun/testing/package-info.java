@@ -1,0 +1,2 @@
+/** JUnit extensions for the tests of the other modules. */
+package dev.mailrun.testing;
