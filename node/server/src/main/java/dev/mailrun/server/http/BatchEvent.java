@@ -7,9 +7,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Keys;
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
-import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
 import java.io.IOException;
 import java.util.List;
@@ -92,12 +90,7 @@ final class BatchEvent {
     int start = (int) parser.currentTokenLocation().getByteOffset();
     parser.skipChildren().finishToken();
     int byteCount = (int) parser.currentLocation().getByteOffset() - start;
-    if (byteCount > Limits.MAX_PAYLOAD_BYTES) {
-      throw Problem.fromResult(
-          ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE,
-          "The payload has %d bytes, and the limit is %d"
-              .formatted(byteCount, Limits.MAX_PAYLOAD_BYTES));
-    }
+    Payloads.checkSize(byteCount);
     return ByteString.copyFrom(body, start, byteCount);
   }
 

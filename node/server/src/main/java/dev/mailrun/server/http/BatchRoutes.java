@@ -55,10 +55,7 @@ final class BatchRoutes {
   private void handleBatch(Exchange exchange) {
     boolean buffer = exchange.getQueryFlag("buffer");
     List<BatchEvent> events = parseEvents(exchange.getBody());
-    if (!exchange.tryReserveBytes(events.size() * EVENT_OVERHEAD_BYTES)) {
-      throw Problem.fromResult(
-          ResultCode.RESULT_CODE_OVERLOADED, "The node has no buffer space for the batch");
-    }
+    reserveMemory(exchange, events.size());
     List<Command> sends = new ArrayList<>(events.size());
     for (BatchEvent event : events) {
       if (event.getProblem() == null) {
@@ -69,6 +66,21 @@ final class BatchRoutes {
         exchange,
         sends,
         exchange.guard(results -> exchange.respond(describeResults(events, results))));
+  }
+
+  static void reserveMemory(Exchange exchange, int eventCount) {
+    if (!exchange.tryReserveBytes(eventCount * EVENT_OVERHEAD_BYTES)) {
+      throw Problem.fromResult(
+          ResultCode.RESULT_CODE_OVERLOADED, "The node has no buffer space for the batch");
+    }
+  }
+
+  static void checkEventCount(int eventCount) {
+    if (eventCount > Limits.MAX_BATCH_EVENTS) {
+      throw Problem.fromResult(
+          ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE,
+          "The batch exceeds the limit of " + Limits.MAX_BATCH_EVENTS + " events");
+    }
   }
 
   private static List<BatchEvent> parseEvents(byte[] body) {
@@ -82,11 +94,7 @@ final class BatchRoutes {
               && parser.nextToken() == JsonToken.START_ARRAY);
       List<BatchEvent> events = new ArrayList<>();
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        if (events.size() == Limits.MAX_BATCH_EVENTS) {
-          throw Problem.fromResult(
-              ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE,
-              "The batch exceeds the limit of " + Limits.MAX_BATCH_EVENTS + " events");
-        }
+        checkEventCount(events.size() + 1);
         events.add(BatchEvent.readEvent(parser, body));
       }
       checkEnvelope(parser.nextToken() == JsonToken.END_OBJECT && parser.nextToken() == null);

@@ -29,6 +29,7 @@ public final class Exchange {
   private byte[] body = {};
   private IntPredicate answerMemory = _ -> false;
   private Runnable cancellation = () -> {};
+  private int maxBodyBytes;
   private boolean answered;
   private String token = "";
   private Grant grant = Grant.NONE;
@@ -38,6 +39,7 @@ public final class Exchange {
     this.target = target;
     this.headers = headers;
     this.responder = responder;
+    this.maxBodyBytes = route.maxBodyBytes();
   }
 
   Route getRoute() {
@@ -64,6 +66,15 @@ public final class Exchange {
   void setCaller(String newToken, Grant newGrant) {
     token = newToken;
     grant = newGrant;
+  }
+
+  int getMaxBodyBytes() {
+    return maxBodyBytes;
+  }
+
+  /** Replaces the route's limit for this request. It has an effect only during the admission. */
+  void setMaxBodyBytes(int byteCount) {
+    maxBodyBytes = byteCount;
   }
 
   /** Reserves memory for a part of the answer, until the answer is sent. */

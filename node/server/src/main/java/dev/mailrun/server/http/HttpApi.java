@@ -89,6 +89,7 @@ public final class HttpApi {
           RouteTable.createRoutes(
               new ClusterRunService(server.loop(), server.client(), settings.requestTimeout()),
               security.webhooks(),
+              environment.registry(),
               nodeRoutes.stream()
                   .map(route -> route.withHandlerOn(environment.nodeLoop(), server.loop()))
                   .toList());
@@ -112,6 +113,7 @@ public final class HttpApi {
         RouteTable.createGatewayRoutes(
             new ClusterRunService(loop, client, settings.requestTimeout()),
             security.webhooks(),
+            registry,
             new MonitoringRoutes(
                     () ->
                         client.getRoutingTable() == null

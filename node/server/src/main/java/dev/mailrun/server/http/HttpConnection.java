@@ -247,7 +247,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       server.admitLongPoll();
       longPollAdmitted = true;
     }
-    int maxBodyBytes = exchange.getRoute().maxBodyBytes();
+    int maxBodyBytes = exchange.getMaxBodyBytes();
     body = new RequestBody(server.getBudget(), maxBodyBytes, HttpUtil.getContentLength(head, -1L));
     if (HttpUtil.is100ContinueExpected(head)) {
       var _ =

@@ -16,6 +16,8 @@ import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import dev.mailrun.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -113,18 +115,53 @@ public final class Json {
 
   /** Returns the text of the string or number at {@code pointer}, or null if there is none. */
   static @Nullable String findScalar(String document, JsonPointer pointer) {
-    try (JsonParser parser =
-        new FilteringParserDelegate(
-            FACTORY.createParser(document),
-            new JsonPointerBasedFilter(pointer),
-            TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
-            false)) {
-      JsonToken token = parser.nextToken();
+    try (JsonParser parser = createParser(document)) {
+      JsonToken token = seekValue(parser, pointer);
       boolean found = token != null && (token == JsonToken.VALUE_STRING || token.isNumeric());
       return found ? parser.getText() : null;
     } catch (IOException e) {
       throw describeSyntaxError(e);
     }
+  }
+
+  /** Returns whether {@code document} has a value of any type at {@code pointer}. */
+  static boolean hasValue(String document, JsonPointer pointer) {
+    try (JsonParser parser = createParser(document)) {
+      return seekValue(parser, pointer) != null;
+    } catch (IOException e) {
+      throw describeSyntaxError(e);
+    }
+  }
+
+  /**
+   * Returns the source text of the first {@code maxCount} elements of the array at {@code pointer},
+   * or null if there is no array.
+   */
+  static @Nullable List<String> findElements(String document, JsonPointer pointer, int maxCount) {
+    try (JsonParser parser = createParser(document)) {
+      if (seekValue(parser, pointer) != JsonToken.START_ARRAY) {
+        return null;
+      }
+      List<String> elements = new ArrayList<>();
+      while (elements.size() < maxCount && parser.nextToken() != JsonToken.END_ARRAY) {
+        int start = (int) parser.currentTokenLocation().getCharOffset();
+        parser.skipChildren().finishToken();
+        elements.add(document.substring(start, (int) parser.currentLocation().getCharOffset()));
+      }
+      return elements;
+    } catch (IOException e) {
+      throw describeSyntaxError(e);
+    }
+  }
+
+  /** Moves a new parser to the first token of the value at {@code pointer}, and returns it. */
+  private static @Nullable JsonToken seekValue(JsonParser parser, JsonPointer pointer)
+      throws IOException {
+    TokenFilter filter =
+        pointer.matches() ? TokenFilter.INCLUDE_ALL : new JsonPointerBasedFilter(pointer);
+    return new FilteringParserDelegate(
+            parser, filter, TokenFilter.Inclusion.ONLY_INCLUDE_ALL, false)
+        .nextToken();
   }
 
   static Problem describeSyntaxError(IOException error) {

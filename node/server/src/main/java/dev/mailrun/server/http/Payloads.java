@@ -2,7 +2,9 @@ package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.ResultCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -29,6 +31,15 @@ final class Payloads {
           HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
           "unsupported_encoding",
           "Payloads are stored as sent; Content-Encoding " + encoding + " is not supported");
+    }
+  }
+
+  static void checkSize(int byteCount) {
+    if (byteCount > Limits.MAX_PAYLOAD_BYTES) {
+      throw Problem.fromResult(
+          ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE,
+          "The payload has %d bytes, and the limit is %d"
+              .formatted(byteCount, Limits.MAX_PAYLOAD_BYTES));
     }
   }
 

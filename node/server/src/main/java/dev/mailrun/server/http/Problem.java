@@ -23,9 +23,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * An error answer, rendered as an RFC 9457 problem document. Only the codes {@code outcome_unknown}
- * and {@code internal_error} leave open whether the request took effect; every other code is a
- * refusal. It has no stack trace, because refusals must stay cheap under overload.
+ * An error answer, rendered as an RFC 9457 problem document. Only the codes {@code
+ * outcome_unknown}, {@code internal_error} and {@code partial_failure} leave open whether the
+ * request took effect; every other code is a refusal. It has no stack trace, because refusals must
+ * stay cheap under overload.
  */
 public final class Problem extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -96,6 +97,10 @@ public final class Problem extends RuntimeException {
     return status;
   }
 
+  String getCode() {
+    return code;
+  }
+
   void writeFields(JsonGenerator json) throws IOException {
     String message = getMessage();
     json.writeStringField("title", status.reasonPhrase());
@@ -109,8 +114,17 @@ public final class Problem extends RuntimeException {
   }
 
   Response toResponse() {
-    var response =
-        new Response(status, "application/problem+json", Json.writeObject(this::writeFields));
+    return toResponse(_ -> {});
+  }
+
+  Response toResponse(Json.FieldWriter moreFields) {
+    byte[] body =
+        Json.writeObject(
+            json -> {
+              writeFields(json);
+              moreFields.write(json);
+            });
+    var response = new Response(status, "application/problem+json", body);
     headers.forEach(response::addHeader);
     if (status.equals(UNAUTHORIZED)) {
       response.addHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

@@ -4,6 +4,7 @@ import dev.mailrun.cluster.ClusterAdmin;
 import dev.mailrun.server.backup.BackupService;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.security.Webhook;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +21,16 @@ final class RouteTable {
    * Returns the routes of one loop that need only a client of the cluster, and {@code otherRoutes}.
    */
   static List<Route> createGatewayRoutes(
-      RunService service, Supplier<Map<String, Webhook>> webhooks, List<Route> otherRoutes) {
+      RunService service,
+      Supplier<Map<String, Webhook>> webhooks,
+      MeterRegistry registry,
+      List<Route> otherRoutes) {
     var runs = new RunAccess(service);
-    var sendRoutes = new SendRoutes(runs);
     Stream<Route> runRoutes =
         Stream.of(
-                sendRoutes.getRoutes(),
+                new SendRoutes(runs).getRoutes(),
                 new BatchRoutes(runs).getRoutes(),
-                new WebhookRoutes(webhooks, sendRoutes).getRoutes(),
+                new WebhookRoutes(webhooks, runs, registry).getRoutes(),
                 new RunCommandRoutes(runs).getRoutes(),
                 new RunActionRoutes(runs).getRoutes(),
                 new RunQueryRoutes(runs).getRoutes(),
@@ -57,9 +60,12 @@ final class RouteTable {
 
   /** Returns all routes of one loop of a node. */
   static List<Route> createRoutes(
-      RunService runs, Supplier<Map<String, Webhook>> webhooks, List<Route> nodeRoutes) {
+      RunService runs,
+      Supplier<Map<String, Webhook>> webhooks,
+      MeterRegistry registry,
+      List<Route> nodeRoutes) {
     return Stream.of(
-            createGatewayRoutes(runs, webhooks, nodeRoutes),
+            createGatewayRoutes(runs, webhooks, registry, nodeRoutes),
             new RestoreRoutes(new RunAccess(runs)).getRoutes(),
             new ConsoleRoutes().getRoutes(),
             List.of(

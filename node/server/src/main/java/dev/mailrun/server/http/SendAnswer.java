@@ -63,7 +63,7 @@ record SendAnswer(CommandResult result, String referenceId, boolean generated) {
     return result.getCode() == ResultCode.RESULT_CODE_DUPLICATE && !generated;
   }
 
-  private Problem createProblem() {
+  Problem createProblem() {
     Problem problem =
         Problem.fromResult(result.getCode(), result.getMessage())
             .withMember("referenceId", referenceId);

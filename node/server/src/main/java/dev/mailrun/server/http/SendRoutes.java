@@ -100,7 +100,7 @@ final class SendRoutes {
   }
 
   /** Sends the body of {@code exchange}, with a generated reference ID if none is given. */
-  void sendEvent(
+  private void sendEvent(
       Exchange exchange,
       Function<SendEvent.Builder, Command> address,
       String name,

@@ -1,31 +1,49 @@
 package dev.mailrun.server.http;
 
 import dev.mailrun.engine.command.Permission;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.server.environment.Grant;
 import dev.mailrun.server.security.Webhook;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** The route for senders that authenticate with a signature of the body instead of a token. */
+/**
+ * The route for senders that authenticate with a signature instead of a token. They read only the
+ * status and retry everything but a 2xx, so a 2xx means that each event is durable or ignored.
+ */
 final class WebhookRoutes {
   private final Supplier<Map<String, Webhook>> webhooks;
-  private final SendRoutes sendRoutes;
+  private final RunAccess runs;
+  private final WebhookMetrics metrics;
 
-  WebhookRoutes(Supplier<Map<String, Webhook>> webhooks, SendRoutes sendRoutes) {
+  WebhookRoutes(Supplier<Map<String, Webhook>> webhooks, RunAccess runs, MeterRegistry registry) {
     this.webhooks = webhooks;
-    this.sendRoutes = sendRoutes;
+    this.runs = runs;
+    this.metrics = new WebhookMetrics(registry);
   }
 
   List<Route> getRoutes() {
     return List.of(
         Route.of(HttpMethod.POST, "/v1/webhooks/{webhook}", null, this::receiveWebhook)
+            .withAdmission(this::raiseLimitForArray)
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES));
+  }
+
+  private void raiseLimitForArray(Exchange exchange) {
+    Webhook webhook = webhooks.get().get(exchange.getPathParameter("{webhook}"));
+    if (webhook != null && webhook.eventsPointer() != null) {
+      exchange.setMaxBodyBytes(Limits.MAX_BATCH_BYTES);
+    }
   }
 
   private void receiveWebhook(Exchange exchange) {
@@ -34,40 +52,109 @@ final class WebhookRoutes {
       throw new Problem(
           HttpResponseStatus.NOT_FOUND, "webhook_not_found", "No webhook has this name");
     }
-    String signature = exchange.getRawHeader(webhook.signatureHeader());
-    if (signature == null
-        || !webhook.verifier().isValid(signature, exchange.getBody(), Instant.now())) {
-      throw new Problem(
-          HttpResponseStatus.FORBIDDEN,
-          "invalid_signature",
-          "The header " + webhook.signatureHeader() + " has no valid signature of the body");
+    try {
+      if (!webhook.verifier().isValid(exchange::getRawHeader, exchange.getBody(), Instant.now())) {
+        throw new Problem(
+            HttpResponseStatus.FORBIDDEN,
+            "invalid_signature",
+            webhook.verifier().describeFailure());
+      }
+      exchange.setCaller("", new Grant("", Set.of(Permission.SEND), webhook.prefix()));
+      var reader = new WebhookReader(webhook, exchange);
+      if (webhook.eventsPointer() == null) {
+        handleEvent(exchange, webhook, reader.readBody());
+      } else {
+        handleArray(exchange, webhook, reader.readArray(webhook.eventsPointer()));
+      }
+    } catch (Problem problem) {
+      metrics.countRefusal(webhook, problem);
+      throw problem;
     }
-    exchange.setCaller("", new Grant("", Set.of(Permission.SEND), webhook.prefix()));
-    String document = Payloads.readDocument(exchange);
-    String eventName = webhook.findEventName(readValue(exchange, document, webhook.eventType()));
-    if (eventName == null) {
-      // A provider retries every answer but a 2xx. An ignored type need not have a run ID.
-      exchange.respond(RunCommandRoutes.describeOutcome(HttpResponseStatus.OK, "ignored"));
-      return;
-    }
-    String receiver = readValue(exchange, document, webhook.receiver());
-    Webhook.KeyOptions key = webhook.key();
-    sendRoutes.sendEvent(
-        exchange,
-        key == null
-            ? SendRoutes.addressRun(Utf8.checkName(receiver, "The run ID"), webhook.startWorkflow())
-            : SendRoutes.addressKey(
-                Utf8.checkName(key.prefix() + Utf8.checkName(receiver, "The key"), "The key"),
-                key.buffer()),
-        Utf8.checkName(eventName, "The event name"),
-        readValue(exchange, document, webhook.referenceId()));
   }
 
-  private static String readValue(Exchange exchange, String document, Webhook.Source source) {
-    return switch (source) {
-      case Webhook.Constant constant -> constant.value();
-      case Webhook.Header header -> SendRoutes.requireHeader(exchange, header.name());
-      case Webhook.BodyField field -> SendRoutes.requireScalar(document, field.pointer());
-    };
+  private void handleEvent(Exchange exchange, Webhook webhook, WebhookEvent event) {
+    switch (event) {
+      case WebhookEvent.Invalid invalid -> throw invalid.problem();
+      case WebhookEvent.Ignored ignored -> {
+        metrics.countIgnored(webhook, ignored);
+        exchange.respond(RunCommandRoutes.describeOutcome(HttpResponseStatus.OK, "ignored"));
+      }
+      case WebhookEvent.Send send ->
+          runs.submit(
+              exchange,
+              send.command(),
+              exchange.guard(
+                  result -> {
+                    var answer = new SendAnswer(result, send.referenceId(), false);
+                    if (!answer.isStored()) {
+                      metrics.countRefusal(webhook, answer.createProblem());
+                    }
+                    exchange.respond(answer.toResponse());
+                  }));
+    }
+  }
+
+  private void handleArray(Exchange exchange, Webhook webhook, List<WebhookEvent> events) {
+    List<Command> sends = new ArrayList<>(events.size());
+    for (WebhookEvent event : events) {
+      if (event instanceof WebhookEvent.Send send) {
+        sends.add(send.command());
+      }
+    }
+    runs.submitBatch(
+        exchange,
+        sends,
+        exchange.guard(
+            results -> exchange.respond(answerArray(webhook, events, results.iterator()))));
+  }
+
+  /** {@code results} has an element for each send in {@code events}. */
+  private Response answerArray(
+      Webhook webhook, List<WebhookEvent> events, Iterator<CommandResult> results) {
+    List<Json.FieldWriter> writers = new ArrayList<>(events.size());
+    List<Problem> problems = new ArrayList<>();
+    for (WebhookEvent event : events) {
+      switch (event) {
+        case WebhookEvent.Invalid invalid -> {
+          problems.add(invalid.problem());
+          writers.add(invalid.problem()::writeFields);
+        }
+        case WebhookEvent.Ignored ignored -> {
+          metrics.countIgnored(webhook, ignored);
+          writers.add(
+              json -> {
+                json.writeNumberField("status", HttpResponseStatus.OK.code());
+                json.writeStringField("outcome", "ignored");
+              });
+        }
+        case WebhookEvent.Send send -> {
+          var answer = new SendAnswer(results.next(), send.referenceId(), false);
+          if (!answer.isStored()) {
+            problems.add(answer.createProblem());
+          }
+          writers.add(answer::writeBatchResult);
+        }
+      }
+    }
+    problems.forEach(problem -> metrics.countRefusal(webhook, problem));
+    Json.FieldWriter resultList =
+        json -> Json.writeList(json, "results", writers, (output, writer) -> writer.write(output));
+    return problems.isEmpty()
+        ? Response.json(HttpResponseStatus.OK, resultList)
+        : summarizeProblems(problems, events.size()).toResponse(resultList);
+  }
+
+  /** A retryable status takes precedence, because some senders do not retry a 4xx. */
+  private static Problem summarizeProblems(List<Problem> problems, int eventCount) {
+    Problem decisive =
+        problems.stream()
+            .filter(problem -> Response.isRetryable(problem.getStatus()))
+            .findFirst()
+            .orElse(problems.getFirst());
+    return new Problem(
+        decisive.getStatus(),
+        "partial_failure",
+        "%d of %d events failed, at least one with %s; see \"results\". It is safe to repeat the request"
+            .formatted(problems.size(), eventCount, decisive.getCode()));
   }
 }

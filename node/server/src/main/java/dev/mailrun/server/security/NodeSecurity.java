@@ -68,7 +68,7 @@ public record NodeSecurity(
   }
 
   public NodeSecurity withWebhooks(Path file) throws IOException {
-    var source = new Reloadable<>("webhooks", List.of(file), () -> Webhook.loadAll(file));
+    var source = new Reloadable<>("webhooks", List.of(file), () -> WebhookFile.loadAll(file));
     return new NodeSecurity(
         serverTls,
         peerServerTls,

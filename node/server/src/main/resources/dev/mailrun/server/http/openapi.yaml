@@ -337,8 +337,11 @@ paths:
   /v1/webhooks/{webhook}:
     post:
       operationId: receiveWebhook
-      summary: Send an event that is authenticated by its HMAC signature
-      description: 'A type that event-types does not list gets 200 {"outcome": "ignored"}.'
+      summary: Send an event, or an array of events, that is authenticated by its HMAC signature
+      description: >-
+        A 2xx means that every event is durable, or ignored by the webhook's configuration. If an
+        element of an array is neither, the answer is the problem partial_failure with results. The
+        other elements may be stored, and it is safe to repeat the request.
       security: []
       parameters:
         - name: webhook
@@ -346,8 +349,22 @@ paths:
           required: true
           description: A name from the node's webhooks file.
           schema: {type: string}
+        - name: webhook-id
+          in: header
+          description: With signature-format standard, the message ID, which is the default reference ID.
+          schema: {type: string}
+        - name: webhook-timestamp
+          in: header
+          description: With signature-format standard, the seconds since the epoch, within 5 minutes of the server's time.
+          schema: {type: integer}
+        - name: webhook-signature
+          in: header
+          description: With signature-format standard, signatures of the form "v1,BASE64", separated by spaces.
+          schema: {type: string}
       requestBody:
-        description: Up to 1 MiB, stored byte for byte with its content type.
+        description: >-
+          A JSON document of up to 1 MiB, stored byte for byte with its content type. With
+          events-pointer, up to 1,000 events in 4 MiB.
         content: {"*/*": {}}
       responses:
         "202":
@@ -356,10 +373,14 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Accepted"}
         "200":
-          description: The reference ID was seen before, and nothing was added.
+          description: The event is a duplicate or is ignored, or every element of an array is durable or ignored.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Duplicate"}
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Duplicate"
+                  - $ref: "#/components/schemas/Ignored"
+                  - $ref: "#/components/schemas/BatchResults"
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -1379,7 +1400,7 @@ components:
     RunStatus: {type: string, enum: [running, parked, cancelling, completed, failed, cancelled]}
     Problem:
       type: object
-      description: Every code but outcome_unknown and internal_error means that nothing changed.
+      description: Every code but outcome_unknown, internal_error and partial_failure means that nothing changed.
       required: [title, status, code, detail]
       properties:
         title: {type: string}
@@ -1388,6 +1409,10 @@ components:
         detail: {type: string}
         referenceId: {type: string}
         runId: {type: string, description: The holder of a key that has refused the event.}
+        results:
+          type: array
+          description: With partial_failure, the answer for each element of a webhook's array.
+          items: {$ref: "#/components/schemas/BatchResult"}
     Start:
       type: object
       required: [workflow]
@@ -1500,7 +1525,7 @@ components:
       required: [status]
       properties:
         status: {type: integer}
-        outcome: {type: string, enum: [accepted, queued, duplicate]}
+        outcome: {type: string, enum: [accepted, queued, duplicate, ignored]}
         runId: {type: string}
         sequence: {type: integer}
         subscriberCount: {type: integer}
@@ -1525,6 +1550,12 @@ components:
         reply: {}
         replyBase64: {type: string}
         replyContentType: {type: string}
+    Ignored:
+      type: object
+      description: A ping, or a type that the webhook's configuration ignores. Nothing was stored.
+      required: [outcome]
+      properties:
+        outcome: {const: ignored}
     Duplicate:
       type: object
       description: If a key has queued the original and no holder has it, this lacks sequence and runStatus.

@@ -59,6 +59,7 @@ final class HttpHarness implements RunService, AutoCloseable {
         RouteTable.createRoutes(
             this,
             security.webhooks(),
+            registry,
             RouteTable.createNodeRoutes(
                 (_, _) -> {
                   throw new IllegalStateException("This test has no controller");

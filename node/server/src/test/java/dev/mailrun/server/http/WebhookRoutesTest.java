@@ -9,6 +9,7 @@ import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.server.security.NodeSecurity;
 import dev.mailrun.server.security.SignatureVerifier;
 import dev.mailrun.server.security.Webhook;
+import dev.mailrun.server.security.WebhookFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,19 +142,19 @@ class WebhookRoutesTest {
     String signature = "t=" + TIMESTAMP + ",v1=00,v1=" + TIMESTAMPED;
     byte[] body = BODY.getBytes(UTF_8);
     Instant signed = Instant.ofEpochSecond(TIMESTAMP);
-    assertThat(verifier.isValid(signature, body, signed.plusSeconds(300))).isTrue();
-    assertThat(verifier.isValid(signature, body, signed.plusSeconds(301))).isFalse();
-    assertThat(verifier.isValid(signature, body, signed.minusSeconds(301))).isFalse();
-    assertThat(verifier.isValid("t=" + (TIMESTAMP + 1) + ",v1=" + TIMESTAMPED, body, signed))
+    assertThat(verifier.isValid(_ -> signature, body, signed.plusSeconds(300))).isTrue();
+    assertThat(verifier.isValid(_ -> signature, body, signed.plusSeconds(301))).isFalse();
+    assertThat(verifier.isValid(_ -> signature, body, signed.minusSeconds(301))).isFalse();
+    assertThat(verifier.isValid(_ -> "t=" + (TIMESTAMP + 1) + ",v1=" + TIMESTAMPED, body, signed))
         .isFalse();
-    assertThat(verifier.isValid("t=,v1=", body, signed)).isFalse();
+    assertThat(verifier.isValid(_ -> "t=,v1=", body, signed)).isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({
     "0123456789abcdef, hunter2, 'line 1: a secret needs at least 16 characters'",
     "'secret =', secret, 'line 1: expected'",
-    "= hex, = md5, 'line 3: expected hex, base64 or timestamped'",
+    "= hex, = md5, 'line 3: expected standard, hex, base64 or timestamped'",
     "= /order, = order, 'line 4: a JSON pointer starts with /'",
     "shop.reference-pointer, '#', 'exactly one of shop.reference-header and shop.reference-pointer'",
     "shop.signature-header, '#', shop.signature-header is required",
@@ -196,7 +197,7 @@ class WebhookRoutesTest {
   }
 
   private Map<String, Webhook> load(String settings) throws IOException {
-    return Webhook.loadAll(write(settings));
+    return WebhookFile.loadAll(write(settings));
   }
 
   private Path write(String settings) throws IOException {
