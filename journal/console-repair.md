@@ -31,4 +31,4 @@ the page showed it in 4.2 s (one trial). This replaced a guess from the replicas
 ## Searches for rare runs
 
 Timing among 300,000 runs led to the limit of 20 requests a page: a search with few matches could end in an empty table and "Load more".
-It now shows what it has after 0.5 s, and goes on until the page is full or the user leaves. [The manual](../docs/operations/console.md#speed) has the times.
+It now shows what it has after 0.5 s, and goes on until the page is full or the user leaves. [The manual](../docs/reference/measurements.md#console) has the times.

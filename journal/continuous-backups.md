@@ -81,7 +81,7 @@ already record for forks. The first 96 seeds all passed, so I planted bugs, with
 
 ## Measurements
 
-[The manual](../docs/operations/backup.md#speed) has the rates. They are of fddd289a, on a machine with a load average above 80. The backup ran at its rate limit, at 8.5 ms of CPU for each MB, so about one
+[The manual](../docs/reference/measurements.md#backups) has the rates. They are of fddd289a, on a machine with a load average above 80. The backup ran at its rate limit, at 8.5 ms of CPU for each MB, so about one
 core at low priority. The restore takes 31 ms for each MB, since each row is a command.
 
 **The cost to live sends is not settled.** One node on two cores took 2,000 `long` sends/s for 40 s, with 30,000 live runs. With backups on, the first copy and two increments fell into that time, about 570 MB in all. The machine's

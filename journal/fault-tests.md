@@ -52,7 +52,7 @@ observation carries a digest of the results so far, and that must match the hist
   schedule, seed 2846 of `mixed` lost a committed entry. A corruption after a kill restarts the node at
   once, so that no power loss precedes the recovery. But the recovery runs 2 µs later, and a second
   fault cut the power in between, with the only witness isolated. That is [undetectable fault
-  2](../docs/internals/replication.md#undetectable-faults). A fault of that node in those 2 µs is now postponed. The
+  2](../docs/internals/disk-verification.md#undetectable-faults). A fault of that node in those 2 µs is now postponed. The
   same seed then reports the damaged log, loses power 0.1 s later, and passes.
 
 ## Runs on one machine
@@ -254,7 +254,7 @@ Each was compiled over the production classes of 933df19, and run once with `ver
 
 ## Results of 0.1.0
 
-The [commands](../docs/internals/testing.md#fault-runner) are `mailrun verify record` and `check`, on six virtual
+The [commands](../docs/internals/fault-runner.md) are `mailrun verify record` and `check`, on six virtual
 machines of 2 AMD EPYC cores with TLS and tokens and a recorder of 8, unless a row names others.
 Traffic between the machines passes through tunnels, and their speeds differ by up to a factor of 2.
 A row is one run unless it gives a number. None gave a wrong answer.

@@ -5,7 +5,7 @@ The manual describes the present, so these records of particular commits moved h
 ## Fault runs
 
 Each row is one run. The last is of e402801c. The first three are of 64806c4, a development commit that e02860d contains, and used [`mailrun verify record` and
-`check`](../docs/internals/testing.md#separate-machines) with TLS and tokens, on six virtual machines of 2 AMD EPYC cores,
+`check`](../docs/internals/fault-runner.md#separate-machines) with TLS and tokens, on six virtual machines of 2 AMD EPYC cores,
 and one of 8 for senders and workers. Their traffic passed through tunnels, and their speeds differ.
 
 | Load and faults | Workflow runs | Wrong answers | Time limits |
@@ -26,3 +26,25 @@ describe this version.
 
 Without an ahead-of-time cache, before 0.2.0, sends took 2.4 s in a new cluster in which one node had no cache, under 6,500 races a second.
 Workers without one ran their backlog up to 5.5 s after their launch.
+
+## The cost of TLS
+
+At 04e9613, before 0.1.0, TLS and the token check added about 15 µs of CPU to an HTTP send of 1,500 bytes (54 to 60 µs on the
+node's loop against 39 to 42; one node, 2 cores of a shared AMD EPYC machine, `wrk -t1 -c128`
+posting duplicates). A handshake costs far more, so senders should keep their connections open.
+The HTTP port has a thread for handshakes. Those of each other port may use a quarter of each I/O
+loop's time. Further ones wait, newest first. The oldest is closed above 2,048 waiting connections, or
+above `http-max-connections` on the HTTP port.
+
+Through the SDK, at 5fb798d, TLS and tokens cost 2 to 13% more server CPU. These are three alternating runs each
+of `mailrun bench --runs 100000 --steady-state --rate 12000 --warmup 22s --duration 15s`, on three
+nodes with 2 cores each of one AMD EPYC machine:
+
+| | Server CPU per send, µs | Acknowledgement p50, ms | p99, ms |
+|---|---|---|---|
+| Plain | 186, 186, 187 | 10.6, 10.5, 10.5 | 22, 23, 26 |
+| With credentials | 210, 208, 191 | 11.3, 11.1, 10.4 | 25, 24, 24 |
+
+## The simulator
+
+A seed took about 0.09 s of CPU at 713d2d0. All 100,000 seeds from 30,000,000 passed at d53d6fd5.

@@ -163,7 +163,7 @@ By itself, the purge of a storm's 1,000,000 runs took 8.4 s, with a live ack p99
 another storm it took 37 s. Both times come from the sample.
 
 **Those figures are from 3bf0d6d, in which a storm had a guaranteed share of a node.** It now
-[gets only spare capacity](../docs/internals/architecture.md#pacing-and-admission), and so takes longer on a busy node.
+[gets only spare capacity](../docs/internals/scheduling.md#pacing), and so takes longer on a busy node.
 That was measured at 9cde89e, only on three nodes of one core and on an oversubscribed machine:
 
 ```sh
@@ -374,7 +374,7 @@ unapplied entries and no leader reports a lagging follower. One core stands for 
 One restart had 1,277 refused sends, and the others none. The checks during the load found no wrong answer;
 the benchmark was stopped before its final check.
 
-The node stores its leaders' [checkpoint history](../docs/internals/replication.md#timing-and-limits), which here lasts for
+The node stores its leaders' [checkpoint history](../docs/internals/replication.md#constants), which here lasts for
 roughly half a minute. **After a longer outage it executes the rest of the log, which is little faster than
 the traffic.** [The journal](checkpoint-history.md) has the times without the history. These two
 figures are from 9d445a8, which had none, without `--steady-state` and purges, and with the data on a disk:
@@ -481,7 +481,7 @@ and one 5.2 s after the pause, against 5 s. Overloaded nodes had refused them si
 
 This is the largest run whose history check is clean. It had 220 one-core nodes, 14 four-core machines with
 600 workers, 10 two-core generators, and an 8-core machine for the
-[history checker](../docs/internals/testing.md#separate-machines) with 2 workers of its own. Commit `5b49897`. The 20M runs
+[history checker](../docs/internals/fault-runner.md#separate-machines) with 2 workers of its own. Commit `5b49897`. The 20M runs
 started in about 45 s.
 
 ```sh
@@ -533,7 +533,7 @@ node took 43 points. The rest includes the machine's tunnel.
 ### 1,000 machines
 
 850 one-core nodes, 129 one-core machines with 600 workers, 20 two-core generators, and one machine for
-the [history checker](../docs/internals/testing.md#separate-machines) with 4 workers of its own. Commit `2c60b72`, without
+the [history checker](../docs/internals/fault-runner.md#separate-machines) with 4 workers of its own. Commit `2c60b72`, without
 the AOT cache. The 20M runs started in about 30 s.
 
 ```sh
@@ -614,4 +614,4 @@ Twelve nodes hold 20M runs and take 20,000 sends/s. None of these events caused 
   `--repair-delay` of 30 s.
 - The last two rows had eleven nodes, because a machine was lost before that run. Killing the three
   controllers of those eleven stopped three partitions until they were back, and 29,299 sends were refused.
-  [Operations](../docs/operations/operations.md#failures) explains why that takes twelve nodes.
+  [Operations](../docs/operations/failures.md) explains why that takes twelve nodes.

@@ -50,7 +50,7 @@ moves the 10 ms per handshake without removing them.
 
 A first attempt to measure TLS with `mailrun bench` on three nodes failed. The cores were shared, and
 runs of the same plain configuration gave a median latency of 14 ms and of 2.7 s.
-A second attempt on reserved cores gave the table in `docs/operations/security.md`. `http-server.md` covers the
+A second attempt on reserved cores gave [this table](figures-from-the-manual.md#the-cost-of-tls). `http-server.md` covers the
 limit on handshakes.
 
 ## Input that exhausted the heap

@@ -121,7 +121,7 @@ Counting them in the workflow's estimate would let one large event slow all its 
 ## Ten minutes on real processes
 
 The first such test was a program outside the repository. It is now
-[part of `mailrun verify`](../docs/internals/testing.md#steps-during-planned-changes), so every fault run judges
+[part of `mailrun verify`](../docs/internals/fault-runner.md#steps-during-planned-changes), so every fault run judges
 repeats. Kills and pauses of workers are in the trace, by process ID, and not in the fault log: a time
 window would excuse every repeat once a worker dies each second.
 

@@ -9,7 +9,7 @@ Found by a model, from reading docs/internals/testing.md. Most had been excluded
 | The same beside a removed replica | No longer avoided in `missing-volumes`, `damaged-majority` or `lost-majority` |
 | The same on all voters, or together with a destroyed node | Only in `lost-controllers` and `lost-majority`. The recovery that must follow may lose data, so no promise could be checked |
 | Volume snapshots of a majority at once | Left out: [no fix is possible](replication-01-volume-rollback.md) without a witness directory |
-| Three combinations of clock faults | See [the list](../../docs/internals/testing.md#faults) |
+| Three combinations of clock faults | See [the list](../../docs/internals/simulator.md#faults) |
 
 The random schedule no longer damages a majority, since that now needs an operator.
 

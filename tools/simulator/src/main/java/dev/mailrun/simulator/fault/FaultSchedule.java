@@ -39,7 +39,7 @@ public final class FaultSchedule {
   /** Wall clocks with this error in opposite directions still agree at a start of all nodes. */
   private static final Duration MAX_TOLERATED_WALL_ERROR = Duration.ofMillis(450);
 
-  /** The bound in docs/internals/replication.md, "Undetectable faults". */
+  /** The bound in docs/internals/disk-verification.md, "Undetectable faults". */
   private static final Duration SILENCE_DETECTION_TIME = Duration.ofMillis(500);
 
   private static final Duration STAGE_POLL_INTERVAL = Duration.ofMillis(1);

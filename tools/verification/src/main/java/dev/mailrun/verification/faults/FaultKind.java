@@ -3,7 +3,7 @@ package dev.mailrun.verification.faults;
 import java.util.EnumSet;
 import java.util.Locale;
 
-/** The faults that the runner injects. {@code docs/internals/testing.md} describes each. */
+/** The faults that the runner injects. {@code docs/internals/fault-runner.md} describes each. */
 public enum FaultKind {
   KILL_NODE,
   KILL_LEADER,
