@@ -144,6 +144,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Independent check of keys, the archive and continuous backups](check-of-keys-and-storage.md)
 - [Tests of the cluster faults of 0.1.0](cluster-fault-audit.md)
 - [An independent check of the core under faults](core-check.md)
+- [Rewriting the manual](manual.md)
 - [Past runs that the manual used to describe](figures-from-the-manual.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Check of handler fixes against the release](handler-fault-check.md)

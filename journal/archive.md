@@ -8,7 +8,7 @@ in the index family, and two purge commands. It took 28.5 KB, and 4.0 KB after i
 of all index rows stalled the node's writes.
 
 The targets were 10 µs a send, 12 KB and 1.5 KB a run, and a node of 8 GiB with 19M live and 190M retained runs.
-[docs/internals/architecture.md](../docs/internals/storage.md#the-archive) describes the result.
+[The manual](../docs/internals/storage.md#the-archive) describes the result.
 
 ## Design
 

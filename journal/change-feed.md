@@ -4,7 +4,7 @@
 
 To find the newly closed runs, a reader had to list 30 days of runs. The feed must give each change once, within 2 s, with a cursor under 1 KiB
 for 4,000 partitions, and never with a silent gap. It is always on, and `short` makes two changes for every three sends, so recording may cost about 2 µs a send.
-[docs/internals/architecture.md](../docs/internals/features.md#the-change-feed) describes the result.
+[The manual](../docs/internals/features.md#the-change-feed) describes the result.
 
 ## Design
 

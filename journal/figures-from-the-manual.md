@@ -1,6 +1,6 @@
 # Past runs that the manual used to describe
 
-The manual describes the present, so these records of particular commits moved here when it was rewritten.
+The manual describes the present, so these records of particular commits moved here when it was [rewritten](manual.md).
 
 ## Fault runs
 

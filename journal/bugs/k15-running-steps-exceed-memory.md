@@ -16,7 +16,7 @@ Spilling results to disk, or limiting how many are encoded at once, gives no bou
 
 **No fix keeps both promises.** Take 300 steps that each block until all 300 have started. In program A each then returns 10 bytes.
 In program B each allocates its result of 1 MiB, and returns when all have done so. Until the last start, the worker observes the same in
-both. docs/guide/workflows.md promises 2,048 "handlers that execute at once", and that "a step may block or compute for as long as it needs", so
+both. docs/workflows.md promises 2,048 "handlers that execute at once", and that "a step may block or compute for as long as it needs", so
 it must start all of A. It then has started all of B, whose 300 MiB exist before any code of the SDK runs again. That exceeds HANDLER-9's
 "an eighth of its heap" on any heap below 2,400 MiB. A bound needs a declared result size, which would be a new feature.
 

@@ -1,6 +1,6 @@
 # The simulator left out seven combinations of faults
 
-Found by a model, from reading docs/internals/testing.md. Most had been excluded after a failing seed.
+Found by a model, from reading docs/testing.md. Most had been excluded after a failing seed.
 
 | Combination | Now |
 |---|---|

@@ -6,13 +6,13 @@ Status: fixed
 
 ## Promise broken
 
-A parked run resumes when fixed code is deployed (HANDLER-5, VALUE-6). docs/guide/values.md says of this cause that a worker of the
+A parked run resumes when fixed code is deployed (HANDLER-5, VALUE-6). docs/values.md says of this cause that a worker of the
 earlier build resumes the run.
 
 ## How it showed
 
 A handler without a `catch` gets `{"cents": "many"}`, and its run parks with a valid payment unread. The node is restarted
-with SIGTERM. A build with the `catch` of docs/guide/workflows.md then replaces the first. The run parks again, because of "event 1,
+with SIGTERM. A build with the `catch` of docs/workflows.md then replaces the first. The run parks again, because of "event 1,
 on which a lost task of another build may have acted". Neither `resume` nor attaching both builds helps. No worker was lost,
 and the only other build had failed five times to decode that event.
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-VALUE-2 and UPGRADE-1, and docs/guide/values.md: "A value for another run or a client is sent as the annotations of its properties declare".
+VALUE-2 and UPGRADE-1, and docs/values.md: "A value for another run or a client is sent as the annotations of its properties declare".
 
 ## How it showed
 

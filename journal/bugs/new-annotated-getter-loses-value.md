@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise broken
 
-VALUE-1, and docs/guide/values.md: a `transient` field is stored if its getter has `@JsonProperty`.
+VALUE-1, and docs/values.md: a `transient` field is stored if its getter has `@JsonProperty`.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Status: fixed, and [new runs refuse such maps](../value-shapes.md)
 
 ## Promise
 
-VALUE-1. By docs/guide/values.md, a run parks if it sends an object that would decode as its own class with other fields.
+VALUE-1. By docs/values.md, a run parks if it sends an object that would decode as its own class with other fields.
 
 ## How it showed
 

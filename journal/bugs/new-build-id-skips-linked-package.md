@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-DEPLOY-3 and DEPLOY-5. docs/guide/workflows.md says that the ID covers all classes that use `WorkflowContext`.
+DEPLOY-3 and DEPLOY-5. docs/workflows.md says that the ID covers all classes that use `WorkflowContext`.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-UPGRADE-1, and docs/guide/values.md: "A value replays by the decoding rules of the SDK that recorded it".
+UPGRADE-1, and docs/values.md: "A value replays by the decoding rules of the SDK that recorded it".
 
 ## How it showed
 

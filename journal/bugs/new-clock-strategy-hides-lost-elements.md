@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-VALUE-1. docs/guide/values.md lists as an error: "Elements for a collection that has no setter, and whose getter returns a copy or a read-only view."
+VALUE-1. docs/values.md lists as an error: "Elements for a collection that has no setter, and whose getter returns a copy or a read-only view."
 It exempts a getter that reads the clock, but the second store below reads none.
 
 ## How it showed

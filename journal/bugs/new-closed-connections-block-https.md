@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 LIMIT-8 and LIMIT-9: one client's connections harm no other client, and health checks are answered at the
-connection limit (docs/reference/configuration.md, HTTP).
+connection limit (docs/configuration.md, HTTP).
 
 ## How it showed
 

@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 LIMIT-7: a heap of 1.5 GiB serves any number of runs, and large inputs, events and histories do not
-exhaust it (docs/reference/configuration.md, Resources).
+exhaust it (docs/configuration.md, Resources).
 
 ## How it showed
 

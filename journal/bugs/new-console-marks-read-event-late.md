@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-CONSOLE-1, and docs/operations/console.md: only "an event that no wait has read" is marked Late.
+CONSOLE-1, and docs/console.md: only "an event that no wait has read" is marked Late.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-VALUE-2 of ea95f00, for a program that worked there. docs/guide/values.md now lists text after the pattern as an error.
+VALUE-2 of ea95f00, for a program that worked there. docs/values.md now lists text after the pattern as an error.
 
 ## How it showed
 

@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 TIME-6: with half or more of all nodes down, partitions with a majority of replicas keep time. Also P7.
-docs/internals/time.md contradicts that for this case: a node that hears from no peer for 3 s has no interval.
+docs/time.md contradicts that for this case: a node that hears from no peer for 3 s has no interval.
 
 ## How it showed
 

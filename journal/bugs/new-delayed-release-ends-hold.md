@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-WAIT-11: no wait times out under a hold (docs/operations/operations.md, Holding timeouts). A request that got 200 takes
+WAIT-11: no wait times out under a hold (docs/operations.md, Holding timeouts). A request that got 200 takes
 effect once.
 
 ## How it showed

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise broken
 
-Beans round-trip, and a handler gets the value that was sent or an error (VALUE-1, VALUE-2). docs/guide/values.md recommends
+Beans round-trip, and a handler gets the value that was sent or an error (VALUE-1, VALUE-2). docs/values.md recommends
 `@JsonIgnore` for caches. The second release decodes both classes correctly.
 
 ## How it showed

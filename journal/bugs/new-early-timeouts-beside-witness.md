@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 P6 and TIME-8: after paused virtual machines no timeout is early. The README excepts only a pause in which no worker keeps running.
-In the second case all wall clocks are slow for about 5 s, which the first assumption of docs/internals/time.md can be read to exclude.
+In the second case all wall clocks are slow for about 5 s, which the first assumption of docs/time.md can be read to exclude.
 
 ## How it showed
 

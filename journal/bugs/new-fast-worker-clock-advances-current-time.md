@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise broken
 
-`currentTime()` is cluster time, and no worker's clock makes a timeout early or late (TIME-3). docs/internals/time.md
+`currentTime()` is cluster time, and no worker's clock makes a timeout early or late (TIME-3). docs/time.md
 counts the worker's clock only from the moment at which the task was sent.
 
 ## How it showed

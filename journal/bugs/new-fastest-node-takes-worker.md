@@ -52,7 +52,7 @@ After those three changes, six runs still got 111 of 138 steps, and one got none
 the nodes now alternated, and that the favoured runs were each alone in a partition. The task of a timeout counted as live if no other
 run of its partition waited, even if no worker had a credit. Such a partition had weight 32, and one with several runs had weight 8.
 
-`WorkflowQueue` now also requires a credit, as the table of weights in `docs/internals/architecture.md` says.
+`WorkflowQueue` now also requires a credit, as the table of weights in `docs/architecture.md` says.
 `DispatcherTest.timeoutThatWaitsForACreditHasTheWeightOfTheBacklog` failed without that. One run of the script on each traced build:
 
 | Build | Steps of a run | Longest wait |

@@ -7,7 +7,7 @@ Status: open
 ## Promise broken
 
 A `PayloadDecodeException` that the handler does not catch parks the run, and fixed code can still decode the event
-(VALUE-6; docs/guide/values.md, Decoding errors).
+(VALUE-6; docs/values.md, Decoding errors).
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-DEAD-7: repeating a re-send that ended unknown gets its answer. docs/reference/http-api.md says to repeat the request after a 503.
+DEAD-7: repeating a re-send that ended unknown gets its answer. docs/http-api.md says to repeat the request after a 503.
 
 ## How it showed
 

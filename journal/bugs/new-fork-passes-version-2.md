@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-BACKUP-5 and STEP-2: a step that runs again after a restore has the same idempotency key. docs/operations/backup.md excepts
+BACKUP-5 and STEP-2: a step that runs again after a restore has the same idempotency key. docs/backup.md excepts
 a backup of 0.1.0 whose cluster later "ran the second release". Here no process runs that release. CHANGELOG.md:
 runs that this release "takes over directly from 0.1.0, and their descendants, keep idempotency keys by position".
 

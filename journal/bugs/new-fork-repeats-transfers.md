@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 CHILD-1 and FORK-1: a run-to-run send takes effect exactly once, also in a fork of copies of different ages.
-docs/operations/operations.md: "Have senders repeat what they sent since the first copy; the repeated delivery is deduplicated."
+docs/operations.md: "Have senders repeat what they sent since the first copy; the repeated delivery is deduplicated."
 
 ## How it showed
 

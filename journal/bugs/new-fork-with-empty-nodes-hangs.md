@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 FORK-1: "the fork resumes from the newest ones, once every node that was alive is up. Start a node that has no copy
-with an empty directory" (docs/operations/operations.md, Drills and moves).
+with an empty directory" (docs/operations.md, Drills and moves).
 
 ## How it showed
 

@@ -18,7 +18,7 @@ The script then
 passed, but 15 of 400 cases of `GeneratedClassTest` failed: the receiver silently got another time than was sent, which
 breaks VALUE-1. The attempt was undone.
 
-**Fix.** docs/guide/values.md of ea95f00 says "A handler gets the value that was sent or recorded", and also "As Jackson 2 maps them. Its
+**Fix.** docs/values.md of ea95f00 says "A handler gets the value that was sent or recorded", and also "As Jackson 2 maps them. Its
 annotations apply". So a pattern declares what is sent, as `@JsonIgnore` does. `FormatPrecision` accepts a copy that is earlier by less
 than the smallest unit of the pattern, or of epoch milliseconds. Unlike the first attempt, it refuses `hh` without AM or PM.
 The receiver and its replays decode one payload. Step results and states must still be exact, as at ea95f00.

@@ -6,7 +6,7 @@ Status: fixed. Since 0.4.0, nodes that restart with slow clocks wait; see [expli
 
 ## Promise
 
-P6, and docs/internals/time.md: until the highest time is reached again, "a forward correction does not shorten relative timeouts".
+P6, and docs/time.md: until the highest time is reached again, "a forward correction does not shorten relative timeouts".
 
 ## How it showed
 

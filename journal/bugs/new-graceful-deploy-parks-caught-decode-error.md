@@ -13,7 +13,7 @@ VALUE-6, HANDLER-4 and UPGRADE-1.
 
 A malformed payment arrives during a step. `Worker.close` lets the step finish, and a worker with another build ID starts. The run parks with
 "on which a lost task of another build may have acted", although its handler catches the error, and stays parked after `resume`, in 2 of 2 runs.
-By docs/guide/values.md, only the old build or code that decodes the malformed payload resumes it.
+By docs/values.md, only the old build or code that decodes the malformed payload resumes it.
 
 ```sh
 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/graceful-deploy-parks-caught-decode-error.py

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise broken
 
-Jackson's annotations apply, and what `@JsonIgnore` excludes is not stored (VALUE-2; docs/guide/values.md, Types). The second
+Jackson's annotations apply, and what `@JsonIgnore` excludes is not stored (VALUE-2; docs/values.md, Types). The second
 release does not store the field.
 
 ## How it showed

@@ -13,7 +13,7 @@ A step result that would decode to another value parks the run (VALUE-1, VALUE-8
 A bean has `String error` with a getter and a setter, and the helper `@JsonIgnore boolean isError()`. A step returned it with
 the error "card declined". The handler got a null error, and completed the order as shipped.
 
-Jackson applies the annotation to all members with that property name, so docs/guide/values.md can be read as excluding the field.
+Jackson applies the annotation to all members with that property name, so docs/values.md can be read as excluding the field.
 But the annotated method has another type than the field, and ea95f00 parked the run.
 
 ## Runs

@@ -12,7 +12,7 @@ VALUE-1.
 
 An order has a `@JsonCreator` for its ID, and `getParcels()` returns a copy of `parcelList`. An HTTP client sends two parcels. The handler gets none and
 the run completes, in 2 of 2 runs, if the getter sorts by a method of an interface, logs with SLF4J, or returns an `AbstractList`.
-docs/guide/values.md calls elements for a copy or a read-only view an error.
+docs/values.md calls elements for a copy or a read-only view an error.
 
 ```sh
 MAILRUN_HOME=$PWD BASE_PORT=21000 journal/reproductions/interface-call-hides-lost-elements.py

@@ -7,7 +7,7 @@ Status: fixed: a replay checks no getter, and [new runs refuse such classes](../
 
 ## Promise
 
-VALUE-2 and UPGRADE-1, and docs/guide/values.md: "The value for one that reads the clock is ignored".
+VALUE-2 and UPGRADE-1, and docs/values.md: "The value for one that reads the clock is ignored".
 
 ## How it showed
 

@@ -23,7 +23,7 @@ With `jdk.crypto.ec` (`CONTROL=1`), the worker attaches.
 
 ## Cause
 
-Java 21 has its elliptic curves in that module, and docs/guide/client.md does not list it.
+Java 21 has its elliptic curves in that module, and docs/client.md does not list it.
 
 ## Fix
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-LIMIT-10: a quarter of `http-max-buffered` is kept for bodies up to 16 KiB (docs/reference/configuration.md, HTTP).
+LIMIT-10: a quarter of `http-max-buffered` is kept for bodies up to 16 KiB (docs/configuration.md, HTTP).
 
 ## How it showed
 

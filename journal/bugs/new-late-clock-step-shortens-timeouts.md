@@ -6,12 +6,12 @@ Status: fixed
 
 ## Promise
 
-P6 and TIME-8. The README excepts only a suspension during which no worker keeps running. docs/internals/time.md names the minute, but not its effect.
+P6 and TIME-8. The README excepts only a suspension during which no worker keeps running. docs/time.md names the minute, but not its effect.
 
 ## How it showed
 
 Both clocks of three nodes stopped for 20 s, while a worker kept running. After 70 s with two runs a second, eight timeouts
-of 40 s started. The wall clocks were then set, and all nodes restarted to end the lag, as docs/internals/time.md advises.
+of 40 s started. The wall clocks were then set, and all nodes restarted to end the lag, as docs/time.md advises.
 Each timeout fired after 20.0 s (2 of 2 runs). From reading, the end of the 15-minute quarantine does the same without a restart.
 
 ```sh

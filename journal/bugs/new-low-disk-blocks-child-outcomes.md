@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 LIMIT-6: below `min-free-disk` a partition refuses starts and sends, and "waits and completions go on"
-(docs/reference/configuration.md, Resources). CHILD-3: a child's outcome passes a closed mailbox and the quota.
+(docs/configuration.md, Resources). CHILD-3: a child's outcome passes a closed mailbox and the quota.
 
 ## How it showed
 

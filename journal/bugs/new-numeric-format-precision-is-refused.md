@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-VALUE-2: docs/guide/values.md says that a value is sent with the precision of its `@JsonFormat`.
+VALUE-2: docs/values.md says that a value is sent with the precision of its `@JsonFormat`.
 
 ## How it showed
 

@@ -7,7 +7,7 @@ Status: fixed
 ## Promise broken
 
 A step has one idempotency key across attempts and deploys, distinct from every other step's (STEP-2), and a value
-replays by the rules that first decoded it (UPGRADE-1; docs/guide/values.md, Values of earlier releases).
+replays by the rules that first decoded it (UPGRADE-1; docs/values.md, Values of earlier releases).
 `bug-upgrade-01-set-order.md` names this limit from reading. The user documents do not.
 
 ## How it showed

@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 HANDLER-8: one run's slowness does not hold up others. WAIT-9: a timeout reaches its handler within 5 s.
-docs/guide/workflows.md gives a workflow three quarters of a shared worker's tasks.
+docs/workflows.md gives a workflow three quarters of a shared worker's tasks.
 
 ## How it showed
 

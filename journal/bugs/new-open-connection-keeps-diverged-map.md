@@ -4,7 +4,7 @@ Found by an independent tester, a model, at 161c8b2a. It is a regression of d8e2
 
 Status: fixed
 
-**Promise.** CLIENT-1, WAIT-9, and "a client or worker keeps its side's map until most of its seeds belong to the other" (docs/internals/replication.md).
+**Promise.** CLIENT-1, WAIT-9, and "a client or worker keeps its side's map until most of its seeds belong to the other" (docs/replication.md).
 
 **How it showed.** A one-node cluster grows to three nodes, and a gateway and a worker have the founder as their only seed. All nodes are lost.
 The operator restores the founder's one-node snapshot, and adds the two emptied nodes at their addresses. Both refuse the worker with

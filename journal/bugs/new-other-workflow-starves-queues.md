@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-HANDLER-8, HANDLER-10 and END-2, and the weighted fair queuing of docs/internals/architecture.md. The worker has no spare
+HANDLER-8, HANDLER-10 and END-2, and the weighted fair queuing of docs/architecture.md. The worker has no spare
 capacity, so P7 permits a delay, but the same worker serves each timeout within 1 s without the other workflow.
 
 ## How it showed

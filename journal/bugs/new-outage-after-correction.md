@@ -7,7 +7,7 @@ Status: fixed in 0.4.0 by [explicit corrections](../explicit-time-corrections.md
 ## Promise
 
 P7: at most 5 s late once a majority is healthy. TIME-9: after a correction, new timeouts last their duration.
-docs/internals/time.md mentions the effect, but the README's known issues do not.
+docs/time.md mentions the effect, but the README's known issues do not.
 
 ## How it showed
 

@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 P7, and TIME-4: a forward step of a majority of wall clocks is ignored for 15 minutes. A relative timeout that starts
-then "lasts its duration plus about 50 ms", unless the lag ends or changes during an outage (docs/internals/time.md).
+then "lasts its duration plus about 50 ms", unless the lag ends or changes during an outage (docs/time.md).
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise broken
 
-A parked run is retried when a worker with a new build attaches (HANDLER-5; docs/guide/concepts.md, Parking).
+A parked run is retried when a worker with a new build attaches (HANDLER-5; docs/concepts.md, Parking).
 
 ## How it showed
 

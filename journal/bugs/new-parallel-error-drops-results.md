@@ -7,7 +7,7 @@ Status: fixed
 ## Promise broken
 
 Only a failed attempt or a crashed, frozen or cut-off worker repeats a step, and an at-most-once step reports
-`OUTCOME_UNKNOWN` only if its worker is lost (STEP-3, STEP-8, STEP-9; docs/guide/workflows.md, Steps).
+`OUTCOME_UNKNOWN` only if its worker is lost (STEP-3, STEP-8, STEP-9; docs/workflows.md, Steps).
 
 ## How it showed
 

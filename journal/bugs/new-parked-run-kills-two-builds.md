@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-HANDLER-8, and docs/guide/concepts.md: a run that is parked with `WorkerCrash` returns to its workers' build only on `resume`.
+HANDLER-8, and docs/concepts.md: a run that is parked with `WorkerCrash` returns to its workers' build only on `resume`.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-P7 and TIME-9. The README and docs/internals/time.md except only an outage that ends with a restart.
+P7 and TIME-9. The README and docs/time.md except only an outage that ends with a restart.
 
 ## How it showed
 

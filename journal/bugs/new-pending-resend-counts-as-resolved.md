@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-DEAD-6 and DEAD-7. docs/guide/client.md: `DEAD_LETTER_RESOLVED` means that the dead letter is acknowledged or re-sent, and is not retryable.
+DEAD-6 and DEAD-7. docs/client.md: `DEAD_LETTER_RESOLVED` means that the dead letter is acknowledged or re-sent, and is not retryable.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ Status: fixed
 
 RECOVER-3: a recovery keeps the most complete survivor. "A survivor that missed a split also holds the
 slots of the partition that split off. Recover its own partition first, as the refusal says. The other
-slots then wait on it" (docs/operations/operations.md, A lost majority).
+slots then wait on it" (docs/operations.md, A lost majority).
 
 ## How it showed
 

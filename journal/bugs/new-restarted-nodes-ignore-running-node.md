@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-P7, TIME-4 and TIME-7. A step of most wall clocks is ignored for 15 minutes, unless those nodes "restart and reach no running node within 1 s" (docs/internals/time.md).
+P7, TIME-4 and TIME-7. A step of most wall clocks is ignored for 15 minutes, unless those nodes "restart and reach no running node within 1 s" (docs/time.md).
 
 ## How it showed
 

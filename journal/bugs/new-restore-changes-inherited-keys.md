@@ -7,7 +7,7 @@ Status: fixed. For the cases at the end, a backup of 0.1.0 needs `--accept-new-k
 ## Promise
 
 BACKUP-5 and STEP-2: a step that runs again after a restore has the same idempotency key, and so do the
-steps of a child that a restored run starts again (docs/operations/backup.md, Consistency). None of the exceptions
+steps of a child that a restored run starts again (docs/backup.md, Consistency). None of the exceptions
 there applies: all nodes and workers had left 0.1.0 before the backup.
 
 ## How it showed
@@ -58,7 +58,7 @@ No fix is possible. Two clusters have the same history up to a backup under 0.1.
 upgraded to the second release, whose child charges with occurrence keys. The other stays on 0.1.0, whose child charges with
 position keys. A restore has only the file, and must repeat different keys.
 
-Two more cases of docs/operations/backup.md break BACKUP-5. Both tests in `KeySchemeRestoreTest` are expected to fail, and no restore can pass them.
+Two more cases of docs/backup.md break BACKUP-5. Both tests in `KeySchemeRestoreTest` are expected to fail, and no restore can pass them.
 
 - `childThatVersion1StartsAfterTheBackupKeepsItsInstanceId`: version 1 does not derive a child's instance ID from its parent's, so the
   file does not determine it.

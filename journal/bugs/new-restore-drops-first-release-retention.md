@@ -7,7 +7,7 @@ Status: fixed. From 0.4.0, `restore` refuses such a backup without its settings.
 ## Promise
 
 BACKUP-6: retention counts "with the longer of the backup's and the new cluster's periods"
-(docs/operations/backup.md, Consistency). P2 holds only within that period. No document excepts a backup of 0.1.0,
+(docs/backup.md, Consistency). P2 holds only within that period. No document excepts a backup of 0.1.0,
 although that release's own page said that the new cluster's settings apply.
 
 ## How it showed
@@ -39,7 +39,7 @@ for a backup that a later release takes while a 0.1.0 node remains.
 The file does not hold the values, and its runs give only a lower bound, so no restore can apply them. Two
 alternatives were rejected without an implementation. Refusing the file until the operator confirms the settings
 breaks every documented restore of such a backup. Raising the retention to its maximum keeps payloads for longer than
-either cluster allows. `restore` now prints the limit, and docs/operations/backup.md states it. That is no fix.
+either cluster allows. `restore` now prints the limit, and docs/backup.md states it. That is no fix.
 
 Two clusters of 0.1.0 with the same runs, and retentions of 5 s and 1 h, need different answers to a repeated send with start
 a minute later. Neither manifest has settings, and `IndistinguishableHistoriesTest.backupsOfClustersWithDifferentSettings`

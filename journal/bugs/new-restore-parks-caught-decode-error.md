@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise broken
 
-A caught `PayloadDecodeException` is recorded and the handler goes on (VALUE-6). The exception in docs/guide/values.md is for a lost
+A caught `PayloadDecodeException` is recorded and the handler goes on (VALUE-6). The exception in docs/values.md is for a lost
 task of another build, and says that a worker of that build resumes the run.
 
 ## How it showed

@@ -6,8 +6,8 @@ Status: fixed. From 0.4.0, [its state file or a client](../rebooted-disks.md) st
 
 ## Promise
 
-P1, P8 and STORE-4. After a disk is restored, "the node does not vote until it has caught up" (docs/operations/operations.md,
-Failures). The case is not among the undetectable faults of docs/internals/replication.md: one of three voters loses data, and both
+P1, P8 and STORE-4. After a disk is restored, "the node does not vote until it has caught up" (docs/operations.md,
+Failures). The case is not among the undetectable faults of docs/replication.md: one of three voters loses data, and both
 peers remember a later position. [The fix of replication/04](replication-04-obsolete-configuration.md) calls such a
 snapshot undetectable, but its script cuts the node off. Here no link is cut.
 

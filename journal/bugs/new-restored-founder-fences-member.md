@@ -4,7 +4,7 @@ Found by an independent tester, a model, at 7e28daf0.
 
 Status: fixed
 
-**Promise.** STORE-1, MEMBER-4, and "a node that already leads alone when such a member reaches it exits" (docs/internals/replication.md).
+**Promise.** STORE-1, MEMBER-4, and "a node that already leads alone when such a member reaches it exits" (docs/replication.md).
 
 **How it showed.** A one-node cluster has a volume snapshot, and grows to three nodes. All stop. The first is restored, and
 [elects itself](new-restored-founder-elects-itself.md). A new node joins it and gets ID 2. When the two intact nodes start, the real

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-P7 and STORE-2: sends and timeouts resume once a majority is healthy. STORE-4, and docs/operations/operations.md, Failures: for a
+P7 and STORE-2: sends and timeouts resume once a majority is healthy. STORE-4, and docs/operations.md, Failures: for a
 disk that is restored from a backup, "start it as before". CLI-4: `--wait` needs healthy partitions.
 
 ## How it showed

@@ -7,7 +7,7 @@ Status: fixed. In 0.4.0, [certain or chosen versions](../restored-versions.md) r
 ## Promise broken
 
 A run never executes both branches: if an old worker may have started a step of the old branch before it was lost, the run
-gets version 0 (DEPLOY-3; docs/guide/workflows.md, Changing code under live runs).
+gets version 0 (DEPLOY-3; docs/workflows.md, Changing code under live runs).
 
 ## How it showed
 

@@ -7,11 +7,11 @@ Status: fixed
 ## Promise broken
 
 An event that the handler failed to decode is an `undecodable` dead letter, even while the run is open (DEAD-2;
-docs/guide/concepts.md, Dead letters; docs/guide/workflows.md, Waits).
+docs/concepts.md, Dead letters; docs/workflows.md, Waits).
 
 ## How it showed
 
-A step calls `payment.payload()`, as in the first example of docs/guide/workflows.md, and the payment is malformed.
+A step calls `payment.payload()`, as in the first example of docs/workflows.md, and the payment is malformed.
 The step retries indefinitely, and the event stays `read`. If the step is cancellable and the run is cancelled, the run closes
 with an acknowledged payment that was never decoded and is not listed as a dead letter.
 

@@ -7,7 +7,7 @@ Status: fixed. Waiting runs [no longer count toward admission](../sequential-lat
 ## Promise
 
 HANDLER-8: one workflow's slowness does not hold up others. LIMIT-5: runs that "wait for slow or absent
-workers" do not count toward admission (docs/internals/architecture.md, Pacing and admission).
+workers" do not count toward admission (docs/architecture.md, Pacing and admission).
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-WAIT-10, BRIEF-3: live events overtake a storm. docs/internals/architecture.md gives their tasks the weight 32 against 8.
+WAIT-10, BRIEF-3: live events overtake a storm. docs/architecture.md gives their tasks the weight 32 against 8.
 
 ## How it showed
 

@@ -7,7 +7,7 @@ Status: fixed
 ## Promise
 
 DEAD-1 and CHILD-7: an event that no handler received is discarded or forwarded as its workflow
-declares, and the follow-up run gets all events in order (docs/guide/concepts.md, Unread events).
+declares, and the follow-up run gets all events in order (docs/concepts.md, Unread events).
 
 ## How it showed
 

@@ -20,4 +20,4 @@ address, is still removed.
 
 **The warning of JDK 25.** The same script prints "sun.misc.Unsafe::objectFieldOffset has been called by ThreadLocalCleaner", which
 ea95f00 does not. It breaks no promise and is unchanged. No public method lists a thread's values, and a new thread for each job would
-bring this bug back. docs/guide/workflows.md names the option that avoids the warning.
+bring this bug back. docs/workflows.md names the option that avoids the warning.

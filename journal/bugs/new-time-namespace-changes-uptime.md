@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-P6, P7 and docs/internals/time.md: a machine that has not rebooted measures an outage.
+P6, P7 and docs/time.md: a machine that has not rebooted measures an outage.
 
 ## How it showed
 

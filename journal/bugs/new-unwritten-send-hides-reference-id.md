@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-CLI-2: with exit status 4, "`send` prints the reference ID to retry with" (docs/reference/cli.md, Operator commands).
+CLI-2: with exit status 4, "`send` prints the reference ID to retry with" (docs/cli.md, Operator commands).
 
 ## How it showed
 

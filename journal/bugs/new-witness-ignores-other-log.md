@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-P1 and P8. docs/internals/replication.md (Undetectable faults) says that a witness directory reveals a rollback without a
+P1 and P8. docs/replication.md (Undetectable faults) says that a witness directory reveals a rollback without a
 new mount ID, and names "a snapshot that an earlier release wrote" as such a case.
 
 ## How it showed

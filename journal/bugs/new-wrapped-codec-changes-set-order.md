@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise broken
 
-A value replays by the decoding rules of the SDK that recorded it (UPGRADE-1, VALUE-9; docs/guide/values.md, Values of earlier
+A value replays by the decoding rules of the SDK that recorded it (UPGRADE-1, VALUE-9; docs/values.md, Values of earlier
 releases). The second release's documents offer "implement `PayloadCodec`", and the changelog has no step for such a codec.
 
 ## How it showed

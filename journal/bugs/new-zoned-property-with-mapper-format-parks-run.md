@@ -6,7 +6,7 @@ Status: fixed
 
 ## Promise
 
-VALUE-9 and UPGRADE-1, and docs/guide/values.md: a value is sent "with the precision of a `@JsonFormat` or of the mapper's format".
+VALUE-9 and UPGRADE-1, and docs/values.md: a value is sent "with the precision of a `@JsonFormat` or of the mapper's format".
 
 ## How it showed
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""CLIENT-1: on a Java 21 runtime with the modules that docs/guide/client.md lists, no worker reaches a secured cluster.
+"""CLIENT-1: on a Java 21 runtime with the modules that docs/reference/java-sdk.md lists, no worker reaches a secured cluster.
 
 JAVA_21_HOME names a JDK 21. CONTROL=1 adds the module jdk.crypto.ec.
 """
@@ -128,7 +128,7 @@ public class TestWorker {
 
 
 def check_promise():
-    sentence = (HOME / "docs/guide/client.md").read_text().split("`jlink`")[1].split("\n\n")[0]
+    sentence = (HOME / "docs/reference/java-sdk.md").read_text().split("`jlink`")[1].split("\n\n")[0]
     modules = [name for name in sentence.split("`") if name.startswith(("java.", "jdk."))]
     modules += ["jdk.crypto.ec"] if IS_CONTROL else []
     subprocess.run([Path(os.environ["JAVA_21_HOME"]) / "bin/jlink", "--add-modules", ",".join(modules),
