@@ -207,11 +207,13 @@ public final class WebhookFile {
     private KeyOptions parseKeyOptions() {
       SettingsFile.Entry prefix = entries.get("key-prefix");
       SettingsFile.Entry buffer = entries.get("buffer");
-      if (buffer != null && !List.of("true", "false").contains(buffer.value())) {
+      if (buffer != null
+          && !List.of("true", "false").contains(buffer.value().toLowerCase(Locale.ROOT))) {
         throw buffer.createError("expected true or false");
       }
       return new KeyOptions(
-          prefix == null ? "" : prefix.value(), buffer != null && buffer.value().equals("true"));
+          prefix == null ? "" : prefix.value(),
+          buffer != null && Boolean.parseBoolean(buffer.value()));
     }
 
     private Constant parseConstantName() {
@@ -268,7 +270,7 @@ public final class WebhookFile {
 
     private Format parseFormat() {
       SettingsFile.Entry entry = require("signature-format");
-      return switch (entry.value()) {
+      return switch (entry.value().toLowerCase(Locale.ROOT)) {
         case "hex" -> Format.HEX;
         case "base64" -> Format.BASE64;
         case "timestamped" -> Format.TIMESTAMPED;

@@ -136,6 +136,17 @@ class WebhookRoutesTest {
   }
 
   @Test
+  void keywordsAreCaseInsensitive() throws Exception {
+    String settings =
+        SETTINGS
+            .replace("hex", "Hex")
+            .replace("run-id-pointer", "key-pointer")
+            .replace("start-workflow = shipment", "buffer = TRUE");
+
+    assertThat(load(settings).get("shop").key()).isEqualTo(new Webhook.KeyOptions("", true));
+  }
+
+  @Test
   void aTimestampedSignatureExpires() throws Exception {
     SignatureVerifier verifier =
         load(SETTINGS.replace("hex", "timestamped")).get("shop").verifier();
