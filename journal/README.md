@@ -93,6 +93,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The HTTP server](http-server.md)
 - [New TLS connections, and the gateway](gateway.md)
 - [Batches over HTTP, and what a single request costs](http-batches.md)
+- [Standard Webhooks, pings and arrays](webhooks.md)
 - [Credentials and TLS](security.md)
 - [Token prefixes and reloading](token-prefixes.md)
 - [One linger for each acknowledgement, and warm leaders](turns.md)
