@@ -55,3 +55,5 @@ A single `hex` webhook cost a gateway 265 and 270 µs before the change, and 284
 alternating rounds of 8,000 requests, with only the C1 compiler, and cannot resolve a difference of a few percent.
 
 The benchmark's `webhook` workload uses tokens and the ordinary send route, to which this change adds one field of `Exchange`.
+One pair of runs, on one cold node of one core at 400 sends/s with only C1, cost 1,705 µs a send before and 1,555 after.
+That excludes only a large regression. Eight larger runs, four of each build, did not finish within their timeouts.
