@@ -29,12 +29,25 @@ public class TypeToken<T> {
     type = superclass.getActualTypeArguments()[0];
   }
 
-  private TypeToken(Class<T> type) {
+  private TypeToken(Type type) {
     this.type = Objects.requireNonNull(type, "type");
   }
 
   /** Returns the token of a class. */
   public static <T> TypeToken<T> of(Class<T> type) {
+    return new TypeToken<>(type);
+  }
+
+  /**
+   * Returns the token of a type that was found by reflection.
+   *
+   * @throws IllegalArgumentException if {@code type} contains a type variable
+   */
+  public static TypeToken<?> ofType(Type type) {
+    if (containsTypeVariable(type)) {
+      throw new IllegalArgumentException(
+          "Expected a type without a type variable, but got " + type.getTypeName());
+    }
     return new TypeToken<>(type);
   }
 

@@ -30,9 +30,9 @@ import java.util.function.Supplier;
  * later.
  */
 final class LocalNode implements RequestSession {
-  private final LocalPartition partition;
-  private final LocalWorker worker;
   private final List<LocalPartition.DueWork> deferredTasks = new ArrayList<>();
+  private LocalPartition partition;
+  private LocalWorker worker;
   private boolean executing;
 
   LocalNode(LocalPartition partition, LocalWorker worker) {
@@ -131,6 +131,18 @@ final class LocalNode implements RequestSession {
                 "advanceTime cannot be called from a handler or a step");
           }
           executeUntil(Math.addExact(partition.getTime(), durationMillis), () -> {});
+        });
+  }
+
+  void replaceState(LocalPartition newPartition, LocalWorker newWorker) {
+    runLocked(
+        () -> {
+          if (executing) {
+            throw new IllegalStateException("reset cannot be called from a handler or a step");
+          }
+          partition = newPartition;
+          worker = newWorker;
+          deferredTasks.clear();
         });
   }
 

@@ -12,6 +12,7 @@ import dev.mailrun.sdk.interceptor.WorkerInterceptor;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Consumer;
 
 /**
  * Runs workflows in the test's thread, on the production state machine and replay code. The clock
@@ -35,10 +36,11 @@ import java.time.Instant;
 public final class TestEnvironment {
   public static final Instant DEFAULT_START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
-  private final LocalPartition partition;
-  private final LocalWorker worker;
+  private final Instant startTime;
   private final LocalNode node;
   private final MailrunClient client;
+  private LocalPartition partition;
+  private LocalWorker worker;
 
   public TestEnvironment() {
     this(DEFAULT_START_TIME);
@@ -49,6 +51,7 @@ public final class TestEnvironment {
     if (startTime.toEpochMilli() <= 0) {
       throw new IllegalArgumentException("startTime must be after the epoch, but is " + startTime);
     }
+    this.startTime = startTime;
     partition = new LocalPartition(startTime.toEpochMilli());
     worker = new LocalWorker(partition);
     node = new LocalNode(partition, worker);
@@ -57,10 +60,29 @@ public final class TestEnvironment {
 
   /** Creates a client like that of {@link #getClient}, with another codec. */
   public MailrunClient createClient(PayloadCodec codec) {
-    return MailrunClient.builder(ConnectionOptions.of(ConnectionOptions.DEFAULT_ADDRESS))
-        .callbackExecutor(Runnable::run)
-        .codec(codec)
-        .buildWithSession(node);
+    return createClient(builder -> builder.codec(codec));
+  }
+
+  /** Creates a client with the settings that {@code configurer} applies, such as headers. */
+  public MailrunClient createClient(Consumer<MailrunClient.Builder> configurer) {
+    var builder =
+        MailrunClient.builder(ConnectionOptions.of(ConnectionOptions.DEFAULT_ADDRESS))
+            .callbackExecutor(Runnable::run);
+    configurer.accept(builder);
+    return builder.buildWithSession(node);
+  }
+
+  /**
+   * Restores the state of a new environment: without runs, workflows and interceptors, and at the
+   * start time. Its clients stay usable.
+   */
+  public TestEnvironment reset() {
+    var newPartition = new LocalPartition(startTime.toEpochMilli());
+    var newWorker = new LocalWorker(newPartition);
+    node.replaceState(newPartition, newWorker);
+    partition = newPartition;
+    worker = newWorker;
+    return this;
   }
 
   /**

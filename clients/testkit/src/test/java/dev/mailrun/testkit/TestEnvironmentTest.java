@@ -53,6 +53,23 @@ class TestEnvironmentTest {
   }
 
   @Test
+  void resetRemovesRunsAndWorkflowsAndKeepsClients() throws Exception {
+    client.start("run", "order", null);
+    environment.advanceTime(Duration.ofHours(25));
+    environment.pauseHandlers();
+
+    environment.reset();
+
+    assertThat(environment.getTime()).isEqualTo(TestEnvironment.DEFAULT_START_TIME);
+    assertThat(client.describe("run")).isEmpty();
+    client.start("run", "order", null);
+    client.send("run", PAYMENT, "5 EUR");
+    assertThatThrownBy(() -> getResult("run")).hasMessageContaining("is not registered");
+    environment.register(ORDER);
+    assertThat(getResult("run")).isEqualTo("paid 5 EUR");
+  }
+
+  @Test
   void heldRunIsListedAsOverdue() throws Exception {
     client.start("run", "order", null);
     client.holdTimeouts("run");

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -32,7 +33,7 @@ import java.util.zip.CRC32C;
  * class path that uses a {@link WorkflowContext}. It is the same for every process that runs that
  * code.
  */
-final class BuildIds {
+public final class BuildIds {
   private static final String RECORD_PATH = toPath(Record.class.getName());
   private static final String CONTEXT_PATH = toPath(WorkflowContext.class.getName());
   private static final Pattern PLATFORM_CLASS =
@@ -52,11 +53,21 @@ final class BuildIds {
   private BuildIds() {}
 
   static String compute(List<WorkflowDefinition<?>> workflows) {
+    return compute(workflows, Object::getClass);
+  }
+
+  /**
+   * Returns the build ID of {@code workflows}, for a framework that wraps handlers in proxies.
+   *
+   * @param handlerClassResolver returns the application's class of a handler
+   */
+  public static String compute(
+      List<WorkflowDefinition<?>> workflows, Function<Object, Class<?>> handlerClassResolver) {
     var buildId = new BuildIds();
     Map<ClassLoader, List<Class<?>>> rootsByLoader = new LinkedHashMap<>();
     for (WorkflowDefinition<?> workflow :
         workflows.stream().sorted(Comparator.comparing(WorkflowDefinition::name)).toList()) {
-      Class<?> handlerClass = workflow.handler().getClass();
+      Class<?> handlerClass = handlerClassResolver.apply(workflow.handler());
       // The nest host of a lambda is the class that contains it.
       Class<?> root = handlerClass.getNestHost();
       // One class path may have several handlers for a workflow. A lambda has no class file.

@@ -73,6 +73,11 @@ public final class Worker implements AutoCloseable {
     }
   }
 
+  /** Returns whether the worker is running and has a connection that a node has accepted. */
+  public boolean isAttached() {
+    return !terminated.isDone() && core.isAttached();
+  }
+
   /**
    * Blocks until the worker has stopped.
    *

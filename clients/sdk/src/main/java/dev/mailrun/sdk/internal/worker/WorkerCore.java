@@ -61,6 +61,7 @@ public final class WorkerCore {
   private final ClusterReplacementDetector replacementDetector;
   private final List<Runnable> stopListeners = new ArrayList<>();
   private @Nullable Runnable onAttached;
+  private volatile boolean isAttached;
   private String clusterId = "";
   private MapLineage lineage = MapLineage.getDefaultInstance();
   private long mapVersion = -1;
@@ -163,6 +164,11 @@ public final class WorkerCore {
         });
   }
 
+  /** Returns whether a node accepted this worker at the last tick. Any thread may call it. */
+  public boolean isAttached() {
+    return isAttached;
+  }
+
   private void closeAllSessions() {
     tasks.releaseAll();
     List.copyOf(sessions.values()).forEach(NodeSession::close);
@@ -206,6 +212,7 @@ public final class WorkerCore {
         workerCounts.put(session.getAddress(), session.getWorkerCount());
       }
     }
+    isAttached = !workerCounts.isEmpty();
     selector.adjustSubset(workerCounts);
     tasks.getCreditAllocator().onTick(sessions.values());
     tasks.onTick();
@@ -338,6 +345,7 @@ public final class WorkerCore {
 
     @Override
     public void onSessionReady(NodeSession session) {
+      isAttached = true;
       if (onAttached != null) {
         onAttached.run();
         onAttached = null;
