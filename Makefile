@@ -20,7 +20,7 @@ demo: build
 
 dist: build
 	rm -rf dist
-	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/testkit,clients/observability -am deploy
+	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/spring-boot-starter-test -am deploy
 	scripts/create-archive $(ARCHIVE)
 
 # The inner loop: formatting, compilation and the tests that need no cluster, browser or simulator.
@@ -33,6 +33,7 @@ test:
 
 format:
 	$(MAVEN) -q spotless:apply
+	$(MAVEN) -q -f examples/spring-shipments -Plint spotless:apply
 
 clean:
 	$(MAVEN) -q clean

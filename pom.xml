@@ -29,6 +29,8 @@
     <module>clients/sdk</module>
     <module>clients/testkit</module>
     <module>clients/observability</module>
+    <module>clients/spring-boot-starter</module>
+    <module>clients/spring-boot-starter-test</module>
     <module>tools/examples</module>
     <module>tools/bench</module>
     <module>tools/simulator</module>
@@ -43,6 +45,8 @@
     <maven.deploy.skip>true</maven.deploy.skip>
     <published.skip>true</published.skip>
     <published.directory>${project.build.directory}/published</published.directory>
+    <boot3.version>3.5.16</boot3.version>
+    <boot4.version>4.2.1</boot4.version>
     <jackson.version>2.23.0</jackson.version>
     <kotlin.version>2.4.21</kotlin.version>
     <jspecify.version>1.0.0</jspecify.version>
@@ -265,6 +269,27 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>published-pom</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${published.directory}</outputDirectory>
+              <resources>
+                <resource>
+                  <directory>src/published</directory>
+                  <filtering>true</filtering>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <groupId>com.diffplug.spotless</groupId>
         <artifactId>spotless-maven-plugin</artifactId>
         <version>3.11.0</version>
@@ -291,6 +316,7 @@
       <modules>
         <module>tools/value-tests</module>
         <module>tools/spring-boot-tests</module>
+        <module>tools/spring-starter-tests</module>
       </modules>
       <build>
         <plugins>
@@ -373,27 +399,6 @@
                 <goals>
                   <goal>jar</goal>
                 </goals>
-              </execution>
-            </executions>
-          </plugin>
-          <plugin>
-            <artifactId>maven-resources-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>published-pom</id>
-                <phase>package</phase>
-                <goals>
-                  <goal>copy-resources</goal>
-                </goals>
-                <configuration>
-                  <outputDirectory>${published.directory}</outputDirectory>
-                  <resources>
-                    <resource>
-                      <directory>src/published</directory>
-                      <filtering>true</filtering>
-                    </resource>
-                  </resources>
-                </configuration>
               </execution>
             </executions>
           </plugin>

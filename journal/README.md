@@ -19,6 +19,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Keys](keys.md)
 - [Limits on steps](step-limits.md)
 - [Headers, interceptors and metrics by workflow](headers-and-interceptors.md)
+- [The Spring Boot starter](spring-boot-starter.md)
 - [Labels and search](labels.md)
 - [The change feed](change-feed.md)
 - [Batches of children](child-batches.md)

@@ -10,7 +10,6 @@
   <artifactId>mailrun-spring-boot-tests</artifactId>
   <description>Runs the published SDK in executable Spring Boot jars</description>
   <properties>
-    <boot4.version>4.2.1</boot4.version>
     <spring7.version>7.1.1</spring7.version>
     <boot4.jackson2.version>2.21.9</boot4.jackson2.version>
     <boot4.jackson3.version>3.1.9</boot4.jackson3.version>

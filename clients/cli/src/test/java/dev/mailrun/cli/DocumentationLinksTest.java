@@ -19,7 +19,7 @@ final class DocumentationLinksTest {
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
 
   /** The archive has these, or in the case of the journal removes the links to it. */
-  private static final String LINKABLE_PATHS = "(docs|journal)(/.*)?|[A-Z]+(\\.md)?";
+  private static final String LINKABLE_PATHS = "(docs|examples|journal)(/.*)?|[A-Z]+(\\.md)?";
 
   static List<Path> listPages() throws IOException {
     try (Stream<Path> topFiles = Files.list(ROOT);
