@@ -3,6 +3,8 @@ MAVEN := mvn -B -ntp -T 1C
 ARCHIVE = mailrun-$(shell sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
 # Training the server's cache takes most of a build; AOT_CACHES=client skips it.
 AOT_CACHES ?= client server
+# The directory of ruff, mypy and pytest, which scripts/install-python-tools fills.
+export PYTHON_TOOLS ?= $(HOME)/.cache/mailrun/python/bin
 
 .PHONY: build demo dist check test format clean
 
@@ -21,11 +23,12 @@ demo: build
 dist: build
 	rm -rf dist
 	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/spring-boot-starter-test -am deploy
+	scripts/create-wheel $(ARCHIVE:mailrun-%=%) dist/python
 	scripts/create-archive $(ARCHIVE)
 
 # The inner loop: formatting, compilation and the tests that need no cluster, browser or simulator.
 check:
-	$(MAVEN) -Dquick -DforkCount=0.25C -pl '!tools/simulator,!clients/cli' spotless:check test
+	$(MAVEN) -Dquick -DforkCount=0.25C -pl '!tools/simulator,!clients/sidecar,!clients/cli' spotless:check test
 
 # Without "clean", classes of a quick build would count as up to date and escape the linters.
 test:
@@ -34,6 +37,7 @@ test:
 format:
 	$(MAVEN) -q spotless:apply
 	$(MAVEN) -q -f examples/spring-shipments -Plint spotless:apply
+	-$(PYTHON_TOOLS)/ruff format -q --no-cache
 
 clean:
 	$(MAVEN) -q clean

@@ -31,6 +31,7 @@
     <module>clients/observability</module>
     <module>clients/spring-boot-starter</module>
     <module>clients/spring-boot-starter-test</module>
+    <module>clients/sidecar</module>
     <module>tools/examples</module>
     <module>tools/bench</module>
     <module>tools/simulator</module>

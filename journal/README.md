@@ -29,6 +29,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Resets and bulk actions in the console](console-repair.md)
 - [Replay and suspension](replay-and-suspension.md)
 - [Recorded scopes and loop state](recorded-scopes.md)
+- [Python workflows through a sidecar](python-sidecar.md)
 - [Version markers in a rolling deploy](version-markers.md)
 - [The life of a task](task-lifecycle.md)
 - [Credits that add up to a worker's capacity](credits.md)

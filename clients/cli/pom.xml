@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>dev.mailrun</groupId>
+      <artifactId>mailrun-sidecar</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mailrun</groupId>
       <artifactId>mailrun-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -33,6 +33,7 @@ import dev.mailrun.cli.process.CredentialsCommand;
 import dev.mailrun.cli.process.ForkCommand;
 import dev.mailrun.cli.process.GatewayCommand;
 import dev.mailrun.cli.process.ServerCommand;
+import dev.mailrun.cli.process.SidecarCommand;
 import dev.mailrun.cli.process.WorkerCommand;
 import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
@@ -64,6 +65,7 @@ public final class Main {
           new Subcommand("server", ServerCommand.class),
           new Subcommand("gateway", GatewayCommand.class),
           new Subcommand("worker", WorkerCommand.class),
+          new Subcommand("sidecar", SidecarCommand.class),
           new Subcommand("dev", DevCommand.class),
           new Subcommand("demo", DemoCommand.class),
           new Subcommand("start", StartCommand.class),

@@ -8,6 +8,7 @@ import dev.mailrun.sdk.JacksonCodec;
 import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +136,9 @@ public final class Payloads {
     try {
       return (T) (isRecorded ? codec.decodeRecorded(value, type) : codec.decode(value, type));
     } catch (IOException | RuntimeException e) {
-      throw createDecodeException(token, e.getMessage(), e);
+      throw e instanceof ForeignFailure foreign
+          ? new PayloadDecodeException(foreign.getDetails().message(), null)
+          : createDecodeException(token, e.getMessage(), e);
     }
   }
 }

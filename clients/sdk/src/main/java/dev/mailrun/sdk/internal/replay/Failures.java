@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Keys;
+import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Locale;
@@ -26,7 +27,9 @@ final class Failures {
   }
 
   static Failure summarize(Throwable cause) {
-    return create(cause.getClass().getName(), readText(cause::getMessage));
+    return cause instanceof ForeignFailure foreign
+        ? create(foreign.getDetails().type(), foreign.getDetails().message())
+        : create(cause.getClass().getName(), readText(cause::getMessage));
   }
 
   static Failure captureWithStackTrace(Throwable cause) {
@@ -37,10 +40,15 @@ final class Failures {
 
   /** Returns {@code cause.toString()}, or a substitute if that throws. */
   static String describeThrowable(Throwable cause) {
-    return readText(cause::toString);
+    return cause instanceof ForeignFailure foreign
+        ? foreign.getDetails().type() + ": " + foreign.getDetails().message()
+        : readText(cause::toString);
   }
 
   private static String formatStackTrace(Throwable cause) {
+    if (cause instanceof ForeignFailure foreign) {
+      return foreign.getDetails().stackTrace();
+    }
     var stackTrace = new StringWriter();
     cause.printStackTrace(new PrintWriter(stackTrace));
     return stackTrace.toString();

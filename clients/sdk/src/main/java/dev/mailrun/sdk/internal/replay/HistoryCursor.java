@@ -17,6 +17,7 @@ import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
 import java.util.List;
@@ -351,7 +352,8 @@ final class HistoryCursor implements ScopedState {
   Suspension crash(Throwable cause) {
     boolean park =
         cause instanceof ValueConverter.IncompatibleValueException
-            || cause instanceof AmbiguousHistoryException;
+            || cause instanceof AmbiguousHistoryException
+            || (cause instanceof ForeignFailure foreign && foreign.getDetails().parksRun());
     return gate.unwind(createFailure(Failures.captureWithStackTrace(cause), park));
   }
 

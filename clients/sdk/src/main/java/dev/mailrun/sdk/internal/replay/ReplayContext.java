@@ -14,6 +14,7 @@ import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.IfUnclaimed;
 import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.TypeToken;
+import dev.mailrun.sdk.internal.foreign.ForeignContext;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Loop;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** Validates the calls of a handler and maps them to history entries. */
-final class ReplayContext implements WorkflowContext {
+final class ReplayContext implements WorkflowContext, ForeignContext {
   private static final HistoryEntry CLOSE_MAILBOX =
       HistoryEntry.newBuilder().setCloseMailbox(CloseMailboxEntry.getDefaultInstance()).build();
 
@@ -338,9 +339,21 @@ final class ReplayContext implements WorkflowContext {
   @Override
   public Logger logger() {
     if (logger == null) {
-      logger = new ReplayLogger(run, () -> gate.isUnwinding() || cursor.isReplaying());
+      logger = new ReplayLogger(run, this::isLogMuted);
     }
     return logger;
+  }
+
+  @Override
+  public boolean isLogMuted() {
+    return gate.isUnwinding() || cursor.isReplaying();
+  }
+
+  @Override
+  public void failTask(Throwable cause) {
+    if (gate.isHandlerActive()) {
+      var unused = cursor.crash(cause);
+    }
   }
 
   private <S> S runLoop(

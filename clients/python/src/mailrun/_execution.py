@@ -1,0 +1,191 @@
+"""One call of a handler from the top: its calls to the sidecar, and the functions that they run."""
+
+import inspect
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, NoReturn, TypeVar
+
+from mailrun import _errors
+from mailrun._codec import Codec, Payload, encode_untyped, get_codec
+from mailrun._errors import PayloadDecodeError, Suspension
+from mailrun._outcomes import IncompatibleValueError, Message, format_failure
+from mailrun._session import Channel, Function
+from mailrun._steps import Step, StepContext, format_options
+
+T = TypeVar("T")
+
+
+class _ThreadState(threading.local):
+    """The execution whose handler or step the thread runs."""
+
+    execution: "Execution | None" = None
+    step_channel: Channel | None = None
+
+
+_thread_state = _ThreadState()
+
+
+@contextmanager
+def checking_value(subject: str) -> Iterator[None]:
+    """Makes a failure to encode or decode a recorded value park the run."""
+    try:
+        yield
+    except Exception as error:
+        raise IncompatibleValueError(f"{subject} does not fit its type. {error}") from None
+
+
+class Execution:
+    def __init__(self, channel: Channel, run_id: str) -> None:
+        self._channel = channel
+        self._run_id = run_id
+
+    @contextmanager
+    def bind_thread(self, step_channel: Channel | None) -> Iterator[None]:
+        outer_state = _thread_state.execution, _thread_state.step_channel
+        _thread_state.execution, _thread_state.step_channel = self, step_channel
+        try:
+            yield
+        finally:
+            _thread_state.execution, _thread_state.step_channel = outer_state
+
+    def is_in_handler(self) -> bool:
+        return _thread_state.execution is self and _thread_state.step_channel is None
+
+    def request_answer(self, call: Message) -> Message:
+        if not self.is_in_handler():
+            raise RuntimeError("WorkflowContext cannot be used inside a step or on another thread")
+        return self._channel.execute_call(call)
+
+    def call(self, call_type: str, **arguments: object) -> Any:
+        return get_result(self.request_answer({"type": call_type, **arguments}))
+
+    def read_payload(self, reference: Message, codec: Codec) -> Any:
+        """Decodes an event or a child's result. The sidecar records a failure for every replay."""
+        if _thread_state.execution is not self:
+            raise RuntimeError("a payload can be read only on the thread of a handler or its step")
+        channel = _thread_state.step_channel or self._channel
+        call = {"type": "readPayload", **reference}
+        payload = get_result(channel.execute_call(call))
+        try:
+            return codec.decode(payload, is_strict=False)
+        except PayloadDecodeError as error:
+            call["rejection"] = str(error)[:2000]
+        raise create_error(channel.execute_call(call))
+
+    def encode_or_park(self, subject: str, value: object, codec: Codec | None = None) -> Payload:
+        encode = codec.encode if codec else encode_untyped
+        return self._convert_or_park(subject, lambda: encode(value))
+
+    def decode_or_park(self, subject: str, payload: Payload, codec: Codec) -> Any:
+        return self._convert_or_park(subject, lambda: codec.decode(payload, is_strict=True))
+
+    def run_steps(self, steps: Sequence[Step[Any]]) -> list[Any]:
+        codecs = [get_codec(step.result_type) for step in steps]
+        functions = [self._create_step_function(*pair) for pair in zip(steps, codecs, strict=True)]
+        with self._register_functions(functions) as function_ids:
+            requests = [
+                {"name": step.name, "function": function_id, **format_options(step.options)}
+                for step, function_id in zip(steps, function_ids, strict=True)
+            ]
+            payloads = self.call("runSteps", steps=requests)
+        return [
+            self.decode_or_park(f"the recorded result of step {step.name!r}", payload, codec)
+            for step, payload, codec in zip(steps, payloads, codecs, strict=True)
+        ]
+
+    def call_with_body(self, call: Message, body: Callable[[Message], Message]) -> Any:
+        """Makes a call that invokes `body`, and passes on the exception with which that ends."""
+        body_error: BaseException | None = None
+
+        def run_body(_: Channel, invocation: Message) -> Message:
+            nonlocal body_error
+            try:
+                return body(invocation)
+            except BaseException as error:
+                body_error = error
+                raise
+
+        with self._register_functions([run_body]) as (function_id,):
+            answer = self.request_answer({**call, "function": function_id})
+        if body_error is not None and answer.get("kind") != "suspended":
+            raise body_error
+        return get_result(answer)
+
+    def _create_step_function(self, step: Step[Any], codec: Codec) -> Function:
+        def run_step(channel: Channel, invocation: Message) -> Message:
+            assert channel.signals is not None
+            context = StepContext(
+                self._run_id,
+                step.name,
+                invocation["idempotencyKey"],
+                invocation["attempt"],
+                invocation["headers"],
+                channel.signals,
+            )
+            with self.bind_thread(channel):
+                result = step.function(context)
+            with checking_value(f"the result of step {step.name!r}"):
+                require_evaluated(result)
+                return {"type": "return", "value": codec.encode(result)}
+
+        return run_step
+
+    @contextmanager
+    def _register_functions(self, functions: list[Function]) -> Iterator[list[int]]:
+        session = self._channel.session
+        function_ids = [session.add_function(function) for function in functions]
+        try:
+            yield function_ids
+        finally:
+            for function_id in function_ids:
+                session.remove_function(function_id)
+
+    def _convert_or_park(self, subject: str, convert: Callable[[], T]) -> T:
+        try:
+            with checking_value(subject):
+                return convert()
+        except IncompatibleValueError as error:
+            self._park_run(error)
+
+    def _park_run(self, cause: IncompatibleValueError) -> NoReturn:
+        self.request_answer({**format_failure(cause), "type": "park"})
+        raise Suspension from None
+
+
+def require_evaluated(result: object) -> None:
+    """The type `None` would ignore a coroutine or a generator, whose code has not run."""
+    if inspect.iscoroutine(result):
+        result.close()
+    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+        raise TypeError("The function must not be async or a generator; a step can use asyncio.run")
+
+
+def get_result(answer: Message) -> Any:
+    if answer["type"] == "error":
+        raise create_error(answer)
+    return answer["result"]
+
+
+def create_error(answer: Message) -> BaseException:
+    message = answer["message"]
+    match answer["kind"]:
+        case "stepFailed":
+            return _errors.StepFailedError(message, answer["failureType"], answer["failureMessage"])
+        case "childFailed":
+            return _errors.ChildFailedError(message, answer["cancelled"])
+        case "keyInUse":
+            return _errors.KeyInUseError(message, answer["key"])
+        case "sendRefused":
+            return _errors.SendRefusedError(message, answer["code"])
+        case "terminal":
+            return _errors.TerminalError(message)
+        case "cancelled":
+            return _errors.RunCancelledError(message)
+        case "decode":
+            return PayloadDecodeError(message)
+        case "invalidArgument":
+            return ValueError(message)
+        case "invalidState":
+            return RuntimeError(message)
+    return Suspension("the workflow handler is suspending; do not catch this exception")

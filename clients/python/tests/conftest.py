@@ -1,0 +1,40 @@
+"""Tests with `cluster` or `client` use the node of MAILRUN_URL, and the sidecar of MAILRUN_HOME.
+
+PythonPackageTest in clients/sidecar provides both.
+"""
+
+import os
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conformance import send_request, wait_for_match
+
+import mailrun
+
+os.environ["PYTHONPATH"] = str(Path(mailrun.__file__).parent.parent)
+
+
+@pytest.fixture(scope="session")
+def cluster() -> None:
+    if "MAILRUN_URL" not in os.environ:
+        pytest.fail("MAILRUN_URL must name a node for this test")
+
+    def initialize_cluster() -> object:
+        send_request("POST", "/v1/cluster/init", '{"nodeCount": 1, "partitionCount": 1}')
+        return send_request("GET", "/v1/runs/absent")
+
+    wait_for_match({"code": "run_not_found"}, initialize_cluster)
+
+
+@pytest.fixture
+def client(cluster: None) -> Iterator[mailrun.Client]:
+    with mailrun.Client(request_timeout=90) as client:
+        yield client
+
+
+@pytest.fixture
+def run_id() -> str:
+    """It has characters that a URL must escape."""
+    return f"ä/b ?+%#{uuid.uuid4()}"

@@ -1,0 +1,139 @@
+"""The client against a scripted server, which can lose answers."""
+
+import json
+import socket
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+import pytest
+
+from mailrun import Client, EventKey, OutcomeUnknownError, RequestRefusedError
+
+EVENT = EventKey("x", int)
+LOST = (0, {})
+DUPLICATE = (200, {"outcome": "duplicate", "sequence": 1, "conflict": False})
+
+
+def create_problem(status: int, code: str) -> tuple[int, dict[str, object]]:
+    return status, {"code": code, "detail": "text"}
+
+
+class ScriptedServer(HTTPServer):
+    """Gives `answers` in order, and then repeats the last."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), ScriptedHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.answers: list[tuple[int, object]] = []
+        self.requests: list[tuple[str, str | None]] = []
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    server: ScriptedServer
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        answers, requests = self.server.answers, self.server.requests
+        status, document = answers[min(len(requests), len(answers) - 1)]
+        requests.append((self.path, self.headers["Authorization"]))
+        if status:
+            self.send_response(status)
+            self.send_header("Retry-After", "3600")
+            self.end_headers()
+            self.wfile.write(json.dumps(document).encode())
+
+    def do_GET(self) -> None:
+        self.do_POST()
+
+
+@pytest.fixture
+def server() -> Iterator[ScriptedServer]:
+    with ScriptedServer() as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def refusing_url() -> Iterator[str]:
+    with socket.socket() as unlistening_socket:
+        unlistening_socket.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{unlistening_socket.getsockname()[1]}"
+
+
+def test_retries_keep_the_generated_reference_id(server: ScriptedServer, refusing_url: str) -> None:
+    server.answers = [LOST, create_problem(503, "outcome_unknown"), (502, "proxy"), DUPLICATE]
+    result = Client([refusing_url, server.url], request_timeout=90).send("r", EVENT, 1)
+    expected_path = f"/v1/runs/r/events/x?referenceId={result.reference_id}"
+    assert [path for path, _ in server.requests] == [expected_path] * 4
+    assert result.outcome == "duplicate"
+
+
+@pytest.mark.parametrize("first", [LOST, create_problem(500, "internal_error"), (504, "proxy")])
+@pytest.mark.parametrize(
+    "last", [create_problem(404, "run_not_found"), create_problem(429, "overloaded")]
+)
+def test_refusal_does_not_hide_an_unknown_attempt(
+    server: ScriptedServer, first: tuple[int, object], last: tuple[int, object]
+) -> None:
+    server.answers = [first, last]
+    with pytest.raises(OutcomeUnknownError) as raised:
+        Client(server.url, request_timeout=90).send("r", EVENT, 1, reference_id="evt")
+    assert raised.value.reference_id == "evt"
+    assert len(server.requests) == 2
+
+
+@pytest.mark.parametrize(
+    ("first", "code"),
+    [(LOST, "run_closed"), (LOST, "event_closed"), (create_problem(503, "unavailable"), "other")],
+)
+def test_definite_refusal(server: ScriptedServer, first: tuple[int, object], code: str) -> None:
+    server.answers = [first, create_problem(409, code)]
+    with pytest.raises(RequestRefusedError) as raised:
+        Client(server.url, request_timeout=90).send("r", EVENT, 1)
+    assert (raised.value.code, raised.value.is_retryable) == (code, False)
+
+
+def test_unreachable_node_is_a_retryable_refusal(refusing_url: str) -> None:
+    with pytest.raises(RequestRefusedError) as raised:
+        Client(refusing_url, request_timeout=0.1).send("r", EVENT, 1)
+    assert (raised.value.code, raised.value.is_retryable) == ("unavailable", True)
+
+
+def test_listing_follows_empty_pages(server: ScriptedServer) -> None:
+    run = {"runId": "r", "workflow": "w", "status": "running", "startedAt": 0, "closedAt": None}
+    server.answers = [
+        (200, {"runs": [], "nextPageToken": "t"}),
+        LOST,
+        (200, {"runs": [run], "nextPageToken": None}),
+    ]
+    assert [run.run_id for run in Client(server.url).list_runs(waiting_for="x")] == ["r"]
+    assert server.requests[-1][0] == "/v1/runs?waitingFor=x&pageSize=1000&pageToken=t"
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_token_file_as_editors_save_it(
+    server: ScriptedServer, encoding: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "token").write_bytes("secret\r\n".encode(encoding))
+    monkeypatch.setenv("MAILRUN_TOKEN_FILE", str(tmp_path / "token"))
+    server.answers = [DUPLICATE]
+    Client(server.url).send("r", EVENT, 1)
+    assert server.requests[0][1] == "Bearer secret"
+
+
+def test_bad_arguments_send_nothing(server: ScriptedServer) -> None:
+    client = Client(server.url)
+    with pytest.raises(ValueError, match="run_id must have 1 to 512 bytes"):
+        client.describe("")
+    with pytest.raises(ValueError, match="reference_id"):
+        client.send("r", EVENT, 1, reference_id="")
+    with pytest.raises(RequestRefusedError, match="payload_too_large"):
+        client.send("r", EventKey("x", bytes), bytes(2**20 + 1))
+    with pytest.raises(TypeError, match="label is not one of"):
+        client.count_runs(label="a")
+    with pytest.raises(ValueError, match="http"):
+        Client("127.0.0.1:1")
+    assert server.requests == []

@@ -1,0 +1,13 @@
+package dev.mailrun.sdk.internal.foreign;
+
+/** Further operations of the {@code WorkflowContext} that a worker passes to a handler. */
+public interface ForeignContext {
+  /**
+   * Fails the task with {@code cause}, in a way that the handler cannot catch. It has no effect
+   * inside a step, or once the handler unwinds.
+   */
+  void failTask(Throwable cause);
+
+  /** Returns whether the handler replays or unwinds, so that its log must be silent. */
+  boolean isLogMuted();
+}

@@ -1,0 +1,207 @@
+package dev.mailrun.sidecar;
+
+import static dev.mailrun.sidecar.Message.JSON;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.mailrun.sdk.EncodedValue;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.IfUnclaimed;
+import dev.mailrun.sdk.internal.foreign.ForeignContext;
+import dev.mailrun.sdk.workflow.ChildRequest;
+import dev.mailrun.sdk.workflow.Loop;
+import dev.mailrun.sdk.workflow.ParentClosePolicy;
+import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.Step;
+import dev.mailrun.sdk.workflow.StepContext;
+import dev.mailrun.sdk.workflow.StepOptions;
+import dev.mailrun.sdk.workflow.WaitOptions;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.sidecar.ReceivedValueCodec.ReceivedValue;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Maps each call of the protocol to the {@link WorkflowContext}. */
+record ContextCalls(WorkflowContext context, ReceivedValues received, HostFunctions functions) {
+  /** Invokes the functions that the host has numbered in a call. */
+  interface HostFunctions {
+    EncodedValue runStep(long functionId, StepContext step);
+
+    Loop<EncodedValue> runBody(long functionId, @Nullable EncodedValue state);
+  }
+
+  JsonNode executeCall(Message call) {
+    return switch (call.getType()) {
+      case "wait" -> received.addEvents(awaitEvents(call));
+      case "closeMailbox" -> received.addEvents(context.closeMailbox());
+      case "readPayload" -> received.readPayload(call);
+      case "runSteps" ->
+          formatValues(
+              context
+                  .<EncodedValue>parallel(
+                      call.getObjects("steps").stream().map(this::parseStep).toList())
+                  .stream());
+      case "loop" -> {
+        long functionId = call.getLong("function");
+        yield Message.formatValue(
+            context.loop(
+                call.getText("name"),
+                EncodedValue.class,
+                call.getValue("state"),
+                state -> functions.runBody(functionId, state)));
+      }
+      case "scope" -> {
+        long functionId = call.getLong("function");
+        yield Message.formatValue(
+            context.scope(
+                call.getText("name"),
+                EncodedValue.class,
+                () -> functions.runBody(functionId, null).state()));
+      }
+      case "startChildren" ->
+          received.addChildren(
+              context.startChildren(
+                  call.getObjects("children").stream().map(ContextCalls::parseChild).toList(),
+                  ReceivedValue.class));
+      case "awaitResults" ->
+          formatValues(
+              context
+                  .<ReceivedValue>awaitResults(
+                      call.getObjects("children").stream().map(received::getChild).toList())
+                  .stream()
+                  .map(ReceivedValue::value));
+      case "send" ->
+          JSON.numberNode(
+              context.send(call.getText("runId"), parseSentKey(call), call.getValue("payload")));
+      case "getVersion" ->
+          JSON.numberNode(context.getVersion(call.getText("changeId"), call.getInt("version")));
+      case "isCancellationRequested" -> JSON.booleanNode(context.isCancellationRequested());
+      case "currentTime" -> JSON.numberNode(context.currentTime().toEpochMilli());
+      case "randomUuid" -> JSON.textNode(context.randomUuid().toString());
+      case "isLogMuted" -> JSON.booleanNode(((ForeignContext) context).isLogMuted());
+      default -> {
+        executeAction(call);
+        yield JSON.nullNode();
+      }
+    };
+  }
+
+  private void executeAction(Message call) {
+    switch (call.getType()) {
+      case "sleep" -> context.sleep(call.getDuration("durationMs"));
+      case "sleepUntil" -> context.sleepUntil(call.getInstant("deadline"));
+      case "reply" -> received.getEvent(call).reply(call.getValue("value"));
+      case "closeEventAt" -> context.closeEventAt(parseSentKey(call), call.getInstant("time"));
+      case "sendToKey" ->
+          context.sendToKey(
+              call.getText("key"),
+              parseSentKey(call),
+              call.getValue("payload"),
+              call.getFlag("buffer") ? IfUnclaimed.BUFFER : IfUnclaimed.REFUSE);
+      case "claimKey" -> context.claimKey(call.getText("key"));
+      case "subscribe" -> context.subscribe(call.getText("key"));
+      case "releaseKey" -> context.releaseKey(call.getText("key"));
+      case "cancelChild" -> received.getChild(call).cancel();
+      case "continueAsNew" -> context.continueAsNew(call.getValue("input"));
+      case "retireVersion" ->
+          context.retireVersion(call.getText("changeId"), call.getInt("version"));
+      case "shield" -> {
+        long functionId = call.getLong("function");
+        var _ = context.shield(() -> functions.runBody(functionId, null));
+      }
+      case "setStatusValue" -> context.setStatusValue(call.getValue("value"));
+      case "setLabel" -> context.setLabel(call.getText("name"), call.getText("value"));
+      case "removeLabel" -> context.removeLabel(call.getText("name"));
+      case "park" -> ((ForeignContext) context).failTask(HostFailures.parseParking(call));
+      // A handler that caught an exception here would take another branch on a newer sidecar.
+      default -> throw new AssertionError("the call \"" + call.getType() + "\" is unknown");
+    }
+  }
+
+  private List<Received<ReceivedValue>> awaitEvents(Message call) {
+    List<EventKey<ReceivedValue>> keys =
+        call.getObjects("keys").stream().map(this::parseAwaitedKey).toList();
+    var options =
+        new WaitOptions(
+            call.has("timeoutMs") ? call.getDuration("timeoutMs") : null,
+            call.has("deadline") ? call.getInstant("deadline") : null,
+            call.getFlag("closeOnTimeout"));
+    if (call.has("maxEvents")) {
+      return context.waitForBatch(keys, call.getInt("maxEvents"), options);
+    }
+    if (call.getFlag("required")) {
+      if (keys.size() != 1 || !options.equals(WaitOptions.NO_TIMEOUT)) {
+        throw new IllegalArgumentException("a required wait must have one key and no timeout");
+      }
+      return List.of(context.waitFor(keys.getFirst()));
+    }
+    return context.waitForAny(keys, options) instanceof Received<ReceivedValue> event
+        ? List.of(event)
+        : List.of();
+  }
+
+  private EventKey<ReceivedValue> parseAwaitedKey(Message key) {
+    return key.has("child")
+        ? received.getChild(key).outcomeKey()
+        : ReceivedValueCodec.createKey(key.getText("name"));
+  }
+
+  private static EventKey<EncodedValue> parseSentKey(Message call) {
+    return EventKey.of(call.getText("name"), EncodedValue.class);
+  }
+
+  private Step<EncodedValue> parseStep(Message step) {
+    long functionId = step.getLong("function");
+    return new Step<>(
+        step.getText("name"),
+        EncodedValue.class,
+        parseStepOptions(step),
+        attempt -> functions.runStep(functionId, attempt));
+  }
+
+  private static StepOptions parseStepOptions(Message step) {
+    StepOptions options = StepOptions.DEFAULT;
+    if (step.getFlag("atMostOnce")) {
+      options = options.atMostOnce();
+    }
+    if (step.getFlag("cancellable")) {
+      options = options.cancellable();
+    }
+    if (step.has("maxAttempts")) {
+      options = options.withMaxAttempts(step.getInt("maxAttempts"));
+    }
+    if (step.has("attemptTimeoutMs")) {
+      options = options.withAttemptTimeout(step.getDuration("attemptTimeoutMs"));
+    }
+    if (step.has("rateLimit")) {
+      Message limit = step.getObject("rateLimit");
+      options = options.withRateLimit(limit.getText("name"), limit.getDouble("perSecond"));
+    }
+    if (step.has("concurrencyLimit")) {
+      Message limit = step.getObject("concurrencyLimit");
+      options = options.withConcurrencyLimit(limit.getText("name"), limit.getInt("count"));
+    }
+    return options.withBackoff(
+        step.has("initialBackoffMs")
+            ? step.getDuration("initialBackoffMs")
+            : options.initialBackoff(),
+        step.has("maxBackoffMs") ? step.getDuration("maxBackoffMs") : options.maxBackoff());
+  }
+
+  private static ChildRequest parseChild(Message child) {
+    return new ChildRequest(
+        child.getText("runId"),
+        child.getText("workflow"),
+        child.getValue("input"),
+        child.getTextMap("labels"),
+        child.has("parentClosePolicy")
+            ? ParentClosePolicy.valueOf(child.getText("parentClosePolicy").toUpperCase(Locale.ROOT))
+            : ParentClosePolicy.ABANDON);
+  }
+
+  private static ArrayNode formatValues(Stream<EncodedValue> values) {
+    return JSON.arrayNode().addAll(values.map(Message::formatValue).toList());
+  }
+}
