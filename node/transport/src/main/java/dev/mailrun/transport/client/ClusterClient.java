@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +147,8 @@ public final class ClusterClient {
     if (isOrdered) {
       sequencer.submit(command, computeDeadline(timeoutNanos), onResult);
     } else if (Idempotency.isClientKeySend(command)) {
-      sequencer.submitQueue(List.of(command), computeDeadline(timeoutNanos), List.of(onResult));
+      sequencer.submitQueue(
+          List.of(command), computeDeadline(timeoutNanos), Results::isRetryable, List.of(onResult));
     } else {
       startCall(
           new Call.OfCommand(command, onResult),
@@ -161,6 +163,19 @@ public final class ClusterClient {
    */
   public void submitBatch(
       List<Command> sends, long timeoutNanos, Consumer<List<CommandResult>> callback) {
+    submitBatch(sends, timeoutNanos, Results::isRetryable, callback);
+  }
+
+  /**
+   * Submits a batch for a caller that repeats more than the retryable failures. No send is accepted
+   * behind one to the same run or key whose result satisfies {@code isRepeated}, which must include
+   * every retryable result.
+   */
+  public void submitBatch(
+      List<Command> sends,
+      long timeoutNanos,
+      Predicate<CommandResult> isRepeated,
+      Consumer<List<CommandResult>> callback) {
     if (sends.isEmpty()) {
       loop.execute(() -> callback.accept(List.of()));
       return;
@@ -168,11 +183,15 @@ public final class ClusterClient {
     var batch = new SendBatch(sends, callback);
     long deadlineNanos = computeDeadline(timeoutNanos);
     for (List<Integer> indexes : batch.groupIndexesByRunId()) {
-      submitBatchQueue(batch, indexes, deadlineNanos);
+      submitBatchQueue(batch, indexes, deadlineNanos, isRepeated);
     }
   }
 
-  private void submitBatchQueue(SendBatch batch, List<Integer> indexes, long deadlineNanos) {
+  private void submitBatchQueue(
+      SendBatch batch,
+      List<Integer> indexes,
+      long deadlineNanos,
+      Predicate<CommandResult> isRepeated) {
     int slot = Slots.computeSlot(batch.getSend(indexes.getFirst()).getRunId());
     List<Command> admitted = new ArrayList<>(indexes.size());
     List<Consumer<CommandResult>> callbacks = new ArrayList<>(indexes.size());
@@ -186,13 +205,13 @@ public final class ClusterClient {
         callbacks.add(trackCommand(send, slot, result -> batch.setResult(index, result)));
       } else {
         loop.execute(() -> batch.setResult(index, refusal));
-        if (refusalBehind == null && Results.isRetryable(refusal)) {
+        if (refusalBehind == null && isRepeated.test(refusal)) {
           refusalBehind = SendFailures.createRefusalBehind(refusal);
         }
       }
     }
     if (!admitted.isEmpty()) {
-      sequencer.submitQueue(admitted, deadlineNanos, callbacks);
+      sequencer.submitQueue(admitted, deadlineNanos, isRepeated, callbacks);
     }
   }
 

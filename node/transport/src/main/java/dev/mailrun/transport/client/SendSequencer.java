@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ final class SendSequencer {
   private static final class Send {
     final Command command;
     final long deadlineNanos;
+    final Predicate<CommandResult> isRepeated;
     final Consumer<CommandResult> callback;
 
     /** What the next request carries. It is null while the route to a key is unknown. */
@@ -67,7 +69,12 @@ final class SendSequencer {
     /** When the first attempt that is in doubt was sent, if there is one. */
     OptionalLong doubtStartNanos = OptionalLong.empty();
 
-    Send(Command command, long deadlineNanos, Consumer<CommandResult> callback) {
+    Send(
+        Command command,
+        long deadlineNanos,
+        Predicate<CommandResult> isRepeated,
+        Consumer<CommandResult> callback) {
+      this.isRepeated = isRepeated;
       this.command = command;
       this.deadlineNanos = deadlineNanos;
       this.callback = callback;
@@ -75,7 +82,11 @@ final class SendSequencer {
     }
 
     boolean isSettledBy(CommandResult result) {
-      return !Results.isRetryable(result)
+      // A key's former holder may have been purged, which only redirects the send.
+      boolean isRedirected =
+          Idempotency.isClientKeySend(command)
+              && result.getCode() == ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+      return (isRedirected || !isRepeated.test(result))
           && (doubtStartNanos.isEmpty() || Idempotency.settlesEarlierAttempt(command, result));
     }
 
@@ -121,7 +132,7 @@ final class SendSequencer {
 
     ArrayDeque<Send> queue =
         queuesByRunId.computeIfAbsent(command.getRunId(), id -> new ArrayDeque<>(1));
-    queue.add(new Send(command, deadlineNanos, callback));
+    queue.add(new Send(command, deadlineNanos, Results::isRetryable, callback));
     if (queue.size() == 1) {
       startGroup(queue);
     }
@@ -129,13 +140,16 @@ final class SendSequencer {
 
   /**
    * Orders {@code commands}, which have one run ID, only among themselves. Their callbacks run in
-   * that order.
+   * that order. A result that satisfies {@code isRepeated} also fails the later commands.
    */
   void submitQueue(
-      List<Command> commands, long deadlineNanos, List<Consumer<CommandResult>> callbacks) {
+      List<Command> commands,
+      long deadlineNanos,
+      Predicate<CommandResult> isRepeated,
+      List<Consumer<CommandResult>> callbacks) {
     var queue = new ArrayDeque<Send>(commands.size());
     for (int index = 0; index < commands.size(); index++) {
-      queue.add(new Send(commands.get(index), deadlineNanos, callbacks.get(index)));
+      queue.add(new Send(commands.get(index), deadlineNanos, isRepeated, callbacks.get(index)));
     }
     startGroup(queue);
   }

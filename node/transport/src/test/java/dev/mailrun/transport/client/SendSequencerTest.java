@@ -108,6 +108,22 @@ class SendSequencerTest {
   }
 
   @Test
+  void aSendOfABatchDoesNotOvertakeARefusalThatTheCallerRepeats() {
+    ResultCode refusal = ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
+    resultByIndex = index -> index == 1 ? refusal : RESULT_CODE_ACCEPTED;
+
+    client.submitBatch(
+        IntStream.range(0, 3).mapToObj(index -> createSend("run", index, "a")).toList(),
+        SECONDS.toNanos(10),
+        result -> result.getCode() != RESULT_CODE_ACCEPTED,
+        batch -> batch.forEach(result -> results.add(result.getCode())));
+    cluster.advanceMillis(1_000);
+
+    assertThat(results).containsExactly(RESULT_CODE_ACCEPTED, refusal, refusal);
+    assertThat(acceptedIndexes).containsExactly(0);
+  }
+
+  @Test
   void aFailureInABatchAffectsNoOtherBatch() {
     resultByIndex = index -> index == 0 ? RESULT_CODE_DISK_FULL : RESULT_CODE_ACCEPTED;
 
