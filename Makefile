@@ -9,10 +9,12 @@ export PYTHON_TOOLS ?= $(HOME)/.cache/mailrun/python/bin
 .PHONY: build demo dist check test format clean
 
 build:
-	rm -rf clients/cli/target/lib clients/cli/target/*.jar
-	$(MAVEN) -q -Dquick -Dmaven.test.skip -Pdistribution -pl clients/cli -am package
+	rm -rf clients/cli/target/lib clients/cli/target/*.jar clients/kafka/target/lib clients/kafka/target/*.jar
+	$(MAVEN) -q -Dquick -Dmaven.test.skip -Pdistribution -pl clients/cli,clients/kafka -am package
 	rm -rf lib
-	mkdir -p bin lib
+	mkdir -p bin lib/kafka
+	cp clients/kafka/target/*.jar lib/
+	cp clients/kafka/target/lib/*.jar lib/kafka/
 	cp clients/cli/target/*.jar clients/cli/target/lib/*.jar scripts/find-jdk scripts/create-aot-cache lib/
 	install clients/cli/src/main/bash/mailrun bin/mailrun
 	-lib/create-aot-cache $(AOT_CACHES)

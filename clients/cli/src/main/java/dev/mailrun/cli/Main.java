@@ -98,10 +98,11 @@ public final class Main {
           new Subcommand("server-aot-training", ServerAotTrainingCommand.class),
           new Subcommand("bench", BenchCommand.class));
 
-  /** The classes of the subcommands that a checkout has and the distribution archive lacks. */
+  /** The subcommands that this module does not compile against. The archive has only the first. */
   private static final SortedMap<String, String> TOOL_CLASS_NAMES =
       new TreeMap<>(
           Map.of(
+              "kafka", "dev.mailrun.kafka.KafkaCommand",
               "simulate", "dev.mailrun.simulator.SimulateCommand",
               "verify", "dev.mailrun.verification.VerifyCommand"));
 

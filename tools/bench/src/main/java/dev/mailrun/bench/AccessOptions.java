@@ -24,16 +24,7 @@ public final class AccessOptions {
 
   /** Returns the token, or an empty string if there is none. */
   public String readToken() throws IOException {
-    String text =
-        tokenFile != null
-            ? TextFiles.readText(tokenFile)
-            : System.getenv().getOrDefault("MAILRUN_TOKEN", "");
-    String token = text.strip();
-    if (!token.matches("[!-~]*")) {
-      throw new IllegalArgumentException(
-          (tokenFile != null ? tokenFile : "MAILRUN_TOKEN") + " must hold exactly one token");
-    }
-    return token;
+    return TextFiles.readAccessToken(tokenFile);
   }
 
   public @Nullable Path getCaFile() {

@@ -1,0 +1,115 @@
+package dev.mailrun.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.List;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending records of one assignment of a Kafka partition, in the order of their offsets. A
+ * record frees its memory when it completes, so one that is stuck stops only the commits. It is
+ * thread-safe.
+ */
+final class Backlog {
+  /**
+   * @param firstTimestamp that of the first pending record, or -1
+   */
+  record Progress(long completedOffset, long readOffset, int recordCount, long firstTimestamp) {}
+
+  private @Nullable PendingRecord first;
+  private @Nullable PendingRecord last;
+  private @Nullable OffsetAndMetadata readPosition;
+  private int recordCount;
+  private long sizeBytes;
+  private volatile boolean revoked;
+
+  /** Appends {@code records}, which are all that need an answer before {@code nextPosition}. */
+  synchronized void addRecords(List<PendingRecord> records, OffsetAndMetadata nextPosition) {
+    for (PendingRecord record : records) {
+      record.previous = last;
+      if (last == null) {
+        first = record;
+      } else {
+        last.next = record;
+      }
+      last = record;
+      sizeBytes += record.sizeBytes;
+    }
+    recordCount += records.size();
+    readPosition = nextPosition;
+  }
+
+  /** Lets commits pass {@code record}. It is called once for each record. */
+  synchronized void completeRecord(PendingRecord record) {
+    if (record.previous == null) {
+      first = record.next;
+    } else {
+      record.previous.next = record.next;
+    }
+    if (record.next == null) {
+      last = record.previous;
+    } else {
+      record.next.previous = record.previous;
+    }
+    record.previous = null;
+    record.next = null;
+    sizeBytes -= record.sizeBytes;
+    if (--recordCount == 0) {
+      notifyAll();
+    }
+  }
+
+  /** Counts memory that outlives a record, or releases it if {@code byteCount} is negative. */
+  synchronized void addBytes(long byteCount) {
+    sizeBytes += byteCount;
+  }
+
+  synchronized OffsetAndMetadata getReadPosition() {
+    return requireNonNull(readPosition);
+  }
+
+  synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /**
+   * Returns the offset before which all records have completed. It is null until the position is
+   * known, and while the notice of an offset reset is pending, whose offset is negative.
+   */
+  synchronized @Nullable OffsetAndMetadata findCompletedPosition() {
+    if (first == null) {
+      return readPosition;
+    }
+    return first.record.offset() < 0
+        ? null
+        : new OffsetAndMetadata(first.record.offset(), first.record.leaderEpoch(), "");
+  }
+
+  /** Returns null until the position is known. */
+  synchronized @Nullable Progress findProgress() {
+    if (readPosition == null) {
+      return null;
+    }
+    long readOffset = readPosition.offset();
+    return first == null
+        ? new Progress(readOffset, readOffset, 0, -1)
+        : new Progress(first.record.offset(), readOffset, recordCount, first.record.timestamp());
+  }
+
+  synchronized void waitUntilEmpty(long deadlineNanos) throws InterruptedException {
+    while (recordCount > 0 && deadlineNanos - System.nanoTime() > 0) {
+      NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+  }
+
+  /** Ends the attempts for the pending records, which the partition's next owner reads again. */
+  void revoke() {
+    revoked = true;
+  }
+
+  boolean isRevoked() {
+    return revoked;
+  }
+}

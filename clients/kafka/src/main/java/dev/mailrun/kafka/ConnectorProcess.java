@@ -1,0 +1,90 @@
+package dev.mailrun.kafka;
+
+import dev.mailrun.sdk.ConnectionOptions;
+import dev.mailrun.transport.netty.NettyEventLoop;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the clients and threads of a connector, and closes them in the opposite order. */
+final class ConnectorProcess {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  /** The pending records get this fraction of the heap. The rest holds fetches and garbage. */
+  private static final int HEAP_DIVISOR = 4;
+
+  record Settings(
+      KafkaProperties kafka,
+      List<String> topics,
+      String deadLetterTopic,
+      RecordMapper mapper,
+      Forwarder.Settings forwarding,
+      ConnectionOptions connection,
+      @Nullable String metricsAddress) {}
+
+  private ConnectorProcess() {}
+
+  /** Forwards records until the JVM shuts down, and then commits and leaves the group. */
+  static void runUntilShutdown(Settings settings) throws IOException, InterruptedException {
+    var stopRequest = new CompletableFuture<Boolean>();
+    var stopped = new CompletableFuture<Boolean>();
+    Runnable shutdown =
+        () -> {
+          stopRequest.complete(true);
+          stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "mailrun-shutdown"));
+    try {
+      runConnector(settings, stopRequest);
+    } catch (KafkaException e) {
+      // The outer message is often only "Failed to construct kafka consumer".
+      throw new IOException(e.getMessage() + describeCauses(e), e);
+    } finally {
+      stopped.complete(true);
+    }
+    stopRequest.join();
+  }
+
+  private static String describeCauses(Throwable error) {
+    Throwable cause = error.getCause();
+    return cause == null ? "" : ": " + cause.getMessage() + describeCauses(cause);
+  }
+
+  /** A failure of the event loop completes {@code stopRequest} exceptionally. */
+  private static void runConnector(Settings settings, CompletableFuture<Boolean> stopRequest)
+      throws IOException, InterruptedException {
+    var metrics = new ConnectorMetrics();
+    var health = new Health();
+    String address = settings.metricsAddress();
+    try (var _ = address == null ? null : new StatusServer(address, metrics, health);
+        var loop = new NettyEventLoop("mailrun-client", stopRequest::completeExceptionally);
+        var inspector = new TopicInspector(settings.kafka())) {
+      var cluster = new RemoteCluster(loop, settings.connection());
+      inspector.checkTopics(settings.topics(), settings.deadLetterTopic());
+      try (var deadLetters =
+              new DeadLetterWriter(
+                  settings.kafka().createProducer(), settings.deadLetterTopic(), metrics, health);
+          Consumer<byte[], byte[]> consumer =
+              settings.kafka().createConsumer(inspector::invalidateIdentities)) {
+        var forwarder =
+            new Forwarder(loop, cluster, deadLetters, settings.forwarding(), metrics, health);
+        var components =
+            new Connector.Components(
+                consumer,
+                inspector,
+                settings.mapper(),
+                loop,
+                forwarder,
+                deadLetters,
+                metrics,
+                health);
+        new Connector(components, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
+            .forwardTopics(settings.topics(), stopRequest::isDone);
+      }
+    }
+  }
+}

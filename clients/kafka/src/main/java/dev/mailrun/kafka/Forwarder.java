@@ -1,0 +1,314 @@
+package dev.mailrun.kafka;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.kafka.ConnectorMetrics.Outcome;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.StartRun;
+import dev.mailrun.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends pending records until each has a definite answer. It is confined to its loop.
+ *
+ * <p>The records of one Kafka partition for one target form a queue with one batch in flight. No
+ * record is sent before all earlier ones of its queue are answered or ahead of it in the batch. So
+ * the order also holds if two instances forward the same partition: each only extends the prefix
+ * that the target has, and the rest are duplicates.
+ */
+final class Forwarder {
+  /** The sends in flight, which the partitions of Mailrun share equally. */
+  static final int MAX_IN_FLIGHT_COUNT = 8_192;
+
+  private static final int MIN_WINDOW_COUNT = 64;
+
+  /** A send counts once more in its window for each multiple of this size. */
+  private static final int BYTES_PER_SEND = 4 << 10;
+
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(5);
+
+  /** The operations of a Mailrun cluster that the forwarder needs. */
+  interface Cluster {
+    /** Accepts no send behind one whose result {@link #isRepeated}. It calls back later. */
+    void submitSends(List<Command> sends, Consumer<List<CommandResult>> callback);
+
+    int getPartitionIndex(String runId);
+
+    int getPartitionCount();
+
+    /** Returns whether a send to {@code runId} would be refused without an attempt. */
+    boolean isOverloaded(String runId);
+  }
+
+  /** Completes a record once it is durable in the dead-letter topic. */
+  interface DeadLetterSink {
+    void writeDeadLetter(PendingRecord pending, String reason, String message);
+  }
+
+  /**
+   * @param startWorkflow the workflow to start for a missing run, or null
+   * @param waitTimeout for how long a target may be missing or full before its records are refused
+   */
+  record Settings(@Nullable String startWorkflow, Duration waitTimeout) {}
+
+  /** At any time, it waits for exactly one of a window, an answer, a timer and a commit. */
+  private static final class TargetQueue {
+    final SourcePartition source;
+    final String runId;
+    final ArrayDeque<PendingRecord> records = new ArrayDeque<>(1);
+    int failureCount;
+
+    /** When the target was first found missing or full, since it last stored an event. */
+    @Nullable Long waitStartNanos;
+
+    long awaitedOffset;
+
+    TargetQueue(SourcePartition source, String runId) {
+      this.source = source;
+      this.runId = runId;
+    }
+  }
+
+  private static final class SourcePartition {
+    final Backlog backlog;
+    final Map<String, TargetQueue> queuesByRunId = new HashMap<>();
+    final PriorityQueue<TargetQueue> awaitingCommit =
+        new PriorityQueue<>(Comparator.comparingLong(queue -> queue.awaitedOffset));
+
+    SourcePartition(Backlog backlog) {
+      this.backlog = backlog;
+    }
+  }
+
+  /** The sends to one partition of Mailrun. One that is unavailable fills only its own window. */
+  private static final class Window {
+    final ArrayDeque<TargetQueue> readyQueues = new ArrayDeque<>();
+    int inFlightCount;
+  }
+
+  private final EventLoop loop;
+  private final Cluster cluster;
+  private final DeadLetterSink deadLetters;
+  private final Settings settings;
+  private final ConnectorMetrics metrics;
+  private final Health health;
+  private final Map<Backlog, SourcePartition> sources = new HashMap<>();
+  private final Map<Integer, Window> windows = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom();
+
+  Forwarder(
+      EventLoop loop,
+      Cluster cluster,
+      DeadLetterSink deadLetters,
+      Settings settings,
+      ConnectorMetrics metrics,
+      Health health) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.deadLetters = deadLetters;
+    this.settings = settings;
+    this.metrics = metrics;
+    this.health = health;
+  }
+
+  /** Returns whether the same send may be accepted later. */
+  static boolean isRepeated(CommandResult result) {
+    return switch (result.getCode()) {
+      case RESULT_CODE_RUN_NOT_FOUND,
+          RESULT_CODE_QUOTA_EXCEEDED,
+          RESULT_CODE_UNAUTHENTICATED,
+          RESULT_CODE_PERMISSION_DENIED ->
+          true;
+      default -> Results.isRetryable(result);
+    };
+  }
+
+  /** Forwards {@code records}, which have sends and follow the earlier ones of {@code backlog}. */
+  void addRecords(Backlog backlog, List<PendingRecord> records) {
+    SourcePartition source = sources.computeIfAbsent(backlog, SourcePartition::new);
+    List<TargetQueue> newQueues = new ArrayList<>(records.size());
+    for (PendingRecord record : records) {
+      String runId = requireNonNull(record.send).getRunId();
+      TargetQueue queue = source.queuesByRunId.get(runId);
+      if (queue == null) {
+        queue = new TargetQueue(source, runId);
+        source.queuesByRunId.put(runId, queue);
+        newQueues.add(queue);
+      }
+      queue.records.add(record);
+    }
+    newQueues.forEach(this::resumeQueue);
+  }
+
+  /** Notes that the group has committed {@code offset} for the partition of {@code backlog}. */
+  void handleCommit(Backlog backlog, long offset) {
+    SourcePartition source = sources.get(backlog);
+    while (source != null
+        && !source.awaitingCommit.isEmpty()
+        && source.awaitingCommit.element().awaitedOffset <= offset) {
+      backlog.addBytes(-PendingRecord.OVERHEAD_BYTES);
+      resumeQueue(source.awaitingCommit.remove());
+    }
+  }
+
+  /** Frees the records of a revoked {@code backlog}. */
+  void removeBacklog(Backlog backlog) {
+    sources.remove(backlog);
+    windows.values().forEach(w -> w.readyQueues.removeIf(q -> q.source.backlog.isRevoked()));
+  }
+
+  private void resumeQueue(TargetQueue queue) {
+    if (queue.records.isEmpty() || queue.source.backlog.isRevoked()) {
+      queue.source.queuesByRunId.remove(queue.runId);
+      return;
+    }
+    Window window =
+        windows.computeIfAbsent(cluster.getPartitionIndex(queue.runId), _ -> new Window());
+    window.readyQueues.add(queue);
+    fillWindow(window);
+  }
+
+  private void fillWindow(Window window) {
+    int maxCount = Math.max(MAX_IN_FLIGHT_COUNT / cluster.getPartitionCount(), MIN_WINDOW_COUNT);
+    while (!window.readyQueues.isEmpty() && window.inFlightCount < maxCount) {
+      if (window.inFlightCount > 0 && cluster.isOverloaded(window.readyQueues.element().runId)) {
+        return;
+      }
+      submitBatch(window, window.readyQueues.remove());
+    }
+  }
+
+  private void submitBatch(Window window, TargetQueue queue) {
+    int maxCount = queue.failureCount > 0 ? 1 : Limits.MAX_FOLLOWING_SENDS + 1;
+    int queuedCount = queue.records.size();
+    List<Command> sends = new ArrayList<>(Math.min(queuedCount, maxCount));
+    int weight = 0;
+    for (PendingRecord record : queue.records) {
+      Command send = requireNonNull(record.send);
+      // A send with a start begins a new request, and the later ones find the run anyway.
+      sends.add(sends.isEmpty() ? addStart(send) : send);
+      weight += 1 + (int) (record.sizeBytes / BYTES_PER_SEND);
+      if (weight >= maxCount) {
+        break;
+      }
+    }
+    int batchWeight = weight;
+    window.inFlightCount += batchWeight;
+    cluster.submitSends(
+        sends,
+        results -> {
+          window.inFlightCount -= batchWeight;
+          handleResults(queue, results, queuedCount);
+          fillWindow(window);
+        });
+  }
+
+  private Command addStart(Command send) {
+    String workflow = settings.startWorkflow();
+    if (workflow == null) {
+      return send;
+    }
+    StartRun.Builder start = StartRun.newBuilder().setWorkflow(workflow);
+    return send.toBuilder().setSend(send.getSend().toBuilder().setStart(start)).build();
+  }
+
+  /** {@code queuedCount} records were in {@code queue} when the batch was submitted. */
+  private void handleResults(TargetQueue queue, List<CommandResult> results, int queuedCount) {
+    for (int index = 0; index < results.size(); index++) {
+      CommandResult result = results.get(index);
+      if (isRepeated(result)) {
+        handleFailure(queue, result, queuedCount - index);
+        return;
+      }
+      queue.failureCount = 0;
+      queue.waitStartNanos = null;
+      completeRecord(queue.records.remove(), result);
+    }
+    resumeQueue(queue);
+  }
+
+  private void completeRecord(PendingRecord record, CommandResult result) {
+    Outcome outcome =
+        switch (result.getCode()) {
+          case RESULT_CODE_ACCEPTED -> Outcome.ACCEPTED;
+          case RESULT_CODE_QUEUED -> Outcome.QUEUED;
+          case RESULT_CODE_DUPLICATE -> Outcome.DUPLICATE;
+          default -> Outcome.DEAD_LETTER;
+        };
+    if (outcome == Outcome.DEAD_LETTER) {
+      deadLetters.writeDeadLetter(record, formatReason(result), result.getMessage());
+    } else if (outcome == Outcome.DUPLICATE && result.getConflict()) {
+      deadLetters.writeDeadLetter(
+          record, "conflict", "An event with this reference ID has another name or payload");
+    } else {
+      metrics.countRecord(outcome);
+      record.backlog.completeRecord(record);
+    }
+  }
+
+  private void handleFailure(TargetQueue queue, CommandResult result, int queuedCount) {
+    ResultCode code = result.getCode();
+    long backoffNanos =
+        Math.min(MIN_BACKOFF_NANOS << Math.min(queue.failureCount++, 16), MAX_BACKOFF_NANOS);
+    long delayNanos = random.nextLong(backoffNanos / 2, backoffNanos);
+    if (code == RESULT_CODE_QUOTA_EXCEEDED
+        || (code == RESULT_CODE_RUN_NOT_FOUND && settings.startWorkflow() == null)) {
+      long nowNanos = loop.getNanoTime();
+      if (queue.waitStartNanos == null) {
+        queue.waitStartNanos = nowNanos;
+      }
+      long remainingNanos = settings.waitTimeout().toNanos() - (nowNanos - queue.waitStartNanos);
+      if (remainingNanos <= 0) {
+        refuseRecords(queue, result, queuedCount);
+        return;
+      }
+      delayNanos = Math.min(delayNanos, remainingNanos);
+    } else if (code != RESULT_CODE_OVERLOADED && code != RESULT_CODE_RUN_NOT_FOUND) {
+      health.recordFailure(
+          Health.Activity.SENDING,
+          formatReason(result) + " for " + queue.runId + ". " + result.getMessage());
+    }
+    metrics.countRetry(formatReason(result));
+    loop.schedule(delayNanos, () -> resumeQueue(queue));
+  }
+
+  /**
+   * Dead-letters the records that were read before the refused attempt began. The target may accept
+   * later ones, which therefore wait for a commit. Otherwise the partition's next owner could
+   * deliver the refused records after them.
+   */
+  private void refuseRecords(TargetQueue queue, CommandResult result, int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      PendingRecord record = queue.records.remove();
+      queue.awaitedOffset = record.record.offset() + 1;
+      deadLetters.writeDeadLetter(record, formatReason(result), result.getMessage());
+    }
+    queue.source.backlog.addBytes(PendingRecord.OVERHEAD_BYTES);
+    queue.source.awaitingCommit.add(queue);
+  }
+
+  private static String formatReason(CommandResult result) {
+    return result.getCode().name().replace("RESULT_CODE_", "").toLowerCase(Locale.ROOT);
+  }
+}

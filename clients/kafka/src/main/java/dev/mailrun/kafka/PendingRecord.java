@@ -1,0 +1,41 @@
+package dev.mailrun.kafka;
+
+import dev.mailrun.protocol.Command;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** A record that has been read, and is neither in Mailrun nor in the dead-letter topic yet. */
+final class PendingRecord {
+  /** The heap that a record needs beside its bytes, with its command and its target's queue. */
+  static final int OVERHEAD_BYTES = 768;
+
+  private static final int HEADER_OVERHEAD_BYTES = 96;
+
+  final Backlog backlog;
+  final ConsumerRecord<byte[], byte[]> record;
+
+  /** It is null if the record goes straight to the dead-letter topic. */
+  final @Nullable Command send;
+
+  final long sizeBytes;
+
+  // The links of the backlog's list, which its lock guards.
+  @Nullable PendingRecord previous;
+  @Nullable PendingRecord next;
+
+  PendingRecord(Backlog backlog, ConsumerRecord<byte[], byte[]> record, @Nullable Command send) {
+    this.backlog = backlog;
+    this.record = record;
+    this.send = send;
+    long byteCount = OVERHEAD_BYTES + getLength(record.key()) + getLength(record.value());
+    for (Header header : record.headers()) {
+      byteCount += HEADER_OVERHEAD_BYTES + header.key().length() + getLength(header.value());
+    }
+    sizeBytes = byteCount;
+  }
+
+  private static long getLength(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
+  }
+}

@@ -1,0 +1,236 @@
+package dev.mailrun.kafka;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAUTHENTICATED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.transport.ManualEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+
+/** Runs forwarders on virtual time against a model of the cluster. */
+class ForwarderTest {
+  private static final List<ResultCode> TRANSIENT_CODES =
+      List.of(
+          RESULT_CODE_OVERLOADED,
+          RESULT_CODE_UNKNOWN,
+          RESULT_CODE_UNAUTHENTICATED,
+          RESULT_CODE_PERMISSION_DENIED,
+          RESULT_CODE_QUOTA_EXCEEDED,
+          RESULT_CODE_RUN_NOT_FOUND);
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final Map<String, Set<Integer>> mailboxes = new HashMap<>();
+  private final List<PendingRecord> deadLetters = new ArrayList<>();
+  private SplittableRandom random = new SplittableRandom(1);
+  private Function<Command, ResultCode> responder = _ -> RESULT_CODE_ACCEPTED;
+  private int unansweredCount;
+
+  /** Has two partitions, of which the one with the runs named "down..." never answers. */
+  private final class ModelCluster implements Forwarder.Cluster {
+    @Override
+    public void submitSends(List<Command> sends, Consumer<List<CommandResult>> callback) {
+      if (getPartitionIndex(sends.getFirst().getRunId()) == 1) {
+        unansweredCount += sends.size();
+      } else {
+        loop.schedule(random.nextLong(20_000_000), () -> callback.accept(applySends(sends)));
+      }
+    }
+
+    private List<CommandResult> applySends(List<Command> sends) {
+      List<CommandResult> results = new ArrayList<>();
+      boolean isStopped = false;
+      for (Command send : sends) {
+        results.add(isStopped ? results.getLast() : Results.create(applySend(send), ""));
+        isStopped = Forwarder.isRepeated(results.getLast());
+      }
+      return results;
+    }
+
+    private ResultCode applySend(Command send) {
+      Set<Integer> mailbox = mailboxes.computeIfAbsent(send.getRunId(), _ -> new LinkedHashSet<>());
+      int offset = Integer.parseInt(send.getSend().getReferenceId());
+      if (mailbox.contains(offset)) {
+        return RESULT_CODE_DUPLICATE;
+      }
+      ResultCode code = responder.apply(send);
+      if (code == RESULT_CODE_ACCEPTED || (code == RESULT_CODE_UNKNOWN && random.nextBoolean())) {
+        mailbox.add(offset);
+      }
+      return code;
+    }
+
+    @Override
+    public int getPartitionIndex(String runId) {
+      return runId.startsWith("down") ? 1 : 0;
+    }
+
+    @Override
+    public int getPartitionCount() {
+      return 2;
+    }
+
+    @Override
+    public boolean isOverloaded(String runId) {
+      return false;
+    }
+  }
+
+  private final class Instance {
+    final Backlog backlog = new Backlog();
+    final Forwarder forwarder =
+        new Forwarder(
+            loop,
+            new ModelCluster(),
+            (pending, _, _) -> deadLetters.add(pending),
+            new Forwarder.Settings(null, Duration.ofSeconds(60)),
+            new ConnectorMetrics(),
+            new Health());
+    int nextOffset;
+
+    void readRecords(List<String> runIds) {
+      List<PendingRecord> records = new ArrayList<>();
+      for (String runId : runIds) {
+        var send = SendEvent.newBuilder().setReferenceId(Integer.toString(nextOffset));
+        records.add(
+            new PendingRecord(
+                backlog,
+                new ConsumerRecord<>("t", 0, nextOffset++, null, null),
+                Command.newBuilder().setRunId(runId).setSend(send).build()));
+      }
+      backlog.addRecords(records, new OffsetAndMetadata(nextOffset));
+      forwarder.addRecords(backlog, records);
+    }
+
+    int getCompletedOffset() {
+      return (int) backlog.findCompletedPosition().offset();
+    }
+  }
+
+  private void advanceMillis(long millis) {
+    loop.advance(MILLISECONDS.toNanos(millis));
+  }
+
+  @RepeatedTest(20)
+  void keepsTheOrderThroughRefusalsWhileFormerOwnersGoOnSending(RepetitionInfo repetition) {
+    random = new SplittableRandom(repetition.getCurrentRepetition());
+    List<String> runIds = random.ints(2_000, 0, 5).mapToObj(index -> "run-" + index).toList();
+    responder =
+        _ ->
+            random.nextInt(10) == 0
+                ? TRANSIENT_CODES.get(random.nextInt(TRANSIENT_CODES.size()))
+                : RESULT_CODE_ACCEPTED;
+    List<Instance> instances = new ArrayList<>(List.of(new Instance()));
+    for (int step = 1; step <= 1_000; step++) {
+      for (Instance instance : instances) {
+        int endOffset = Math.min(instance.nextOffset + random.nextInt(40), runIds.size());
+        instance.readRecords(runIds.subList(instance.nextOffset, endOffset));
+      }
+      advanceMillis(random.nextInt(100));
+      int completedOffset = instances.getLast().getCompletedOffset();
+      assertThat(IntStream.range(0, completedOffset))
+          .allMatch(offset -> mailboxes.get(runIds.get(offset)).contains(offset));
+      if (step % 20 == 0 && instances.size() < 4) {
+        instances.add(new Instance());
+        instances.getLast().nextOffset = completedOffset;
+      }
+    }
+
+    assertThat(instances).allMatch(instance -> instance.backlog.getSizeBytes() == 0);
+    assertThat(mailboxes.values().stream().mapToInt(Set::size).sum()).isEqualTo(runIds.size());
+    mailboxes.values().forEach(mailbox -> assertThat(List.copyOf(mailbox)).isSorted());
+    assertThat(deadLetters).isEmpty();
+  }
+
+  @Test
+  void anUnavailablePartitionTakesOnlyItsOwnWindow() {
+    var instance = new Instance();
+    int recordCount = 2 * Forwarder.MAX_IN_FLIGHT_COUNT;
+    instance.readRecords(IntStream.range(0, recordCount).mapToObj(i -> "down-" + i).toList());
+    long blockedBytes = instance.backlog.getSizeBytes();
+    instance.readRecords(IntStream.range(0, recordCount).mapToObj(i -> "up-" + i).toList());
+    advanceMillis(1_000);
+
+    assertThat(mailboxes).hasSize(recordCount);
+    assertThat(unansweredCount).isEqualTo(Forwarder.MAX_IN_FLIGHT_COUNT / 2);
+    assertThat(instance.backlog.getSizeBytes()).isEqualTo(blockedBytes);
+    assertThat(instance.getCompletedOffset()).isZero();
+  }
+
+  @Test
+  void laterRecordsWaitUntilTheDeadLettersOfTheirRunAreCommitted() {
+    var instance = new Instance();
+    responder = _ -> RESULT_CODE_RUN_NOT_FOUND;
+    instance.readRecords(List.of("run", "run"));
+    advanceMillis(59_000);
+    assertThat(deadLetters).isEmpty();
+    advanceMillis(2_000);
+    assertThat(deadLetters).hasSize(2);
+    assertThat(instance.getCompletedOffset()).isZero();
+
+    responder = _ -> RESULT_CODE_ACCEPTED;
+    instance.readRecords(List.of("run"));
+    deadLetters.forEach(instance.backlog::completeRecord);
+    instance.forwarder.handleCommit(instance.backlog, 1);
+    advanceMillis(10_000);
+    assertThat(mailboxes.get("run")).isEmpty();
+
+    instance.forwarder.handleCommit(instance.backlog, 2);
+    advanceMillis(100);
+    assertThat(mailboxes.get("run")).containsExactly(2);
+    assertThat(instance.backlog.getSizeBytes()).isZero();
+  }
+
+  @Test
+  void aRefusalDoesNotCoverARecordThatWasReadAfterItsAttemptBegan() {
+    var instance = new Instance();
+    responder =
+        _ -> {
+          instance.readRecords(List.of("run"));
+          return RESULT_CODE_RUN_NOT_FOUND;
+        };
+    instance.readRecords(List.of("run"));
+    advanceMillis(61_000);
+
+    assertThat(deadLetters).hasSize(instance.nextOffset - 1);
+  }
+
+  @Test
+  void aRevokedPartitionIsNotRetried() {
+    var instance = new Instance();
+    responder = _ -> RESULT_CODE_OVERLOADED;
+    instance.readRecords(List.of("run"));
+    advanceMillis(1_000);
+    instance.backlog.revoke();
+    instance.forwarder.removeBacklog(instance.backlog);
+    advanceMillis(10_000);
+
+    assertThat(loop.hasTasks()).isFalse();
+  }
+}

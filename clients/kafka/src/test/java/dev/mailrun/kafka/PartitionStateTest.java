@@ -1,0 +1,102 @@
+package dev.mailrun.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.kafka.TopicInspector.Sample;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Where a partition starts, what it commits, and its lag. */
+class PartitionStateTest {
+  private static final Sample SAMPLE = new Sample("cluster/topic", 10, 100, 0);
+
+  private final Backlog backlog = new Backlog();
+  private final LagEstimator lag = new LagEstimator(backlog, 1_000_000);
+
+  private PendingRecord readRecord(long offset, long timestamp) {
+    var record =
+        new ConsumerRecord<byte[], byte[]>(
+            "t",
+            0,
+            offset,
+            timestamp,
+            TimestampType.CREATE_TIME,
+            0,
+            0,
+            null,
+            null,
+            new RecordHeaders(),
+            Optional.of(7));
+    var pending = new PendingRecord(backlog, record, null);
+    backlog.addRecords(List.of(pending), new OffsetAndMetadata(offset + 1));
+    return pending;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cluster/topic, 50", "'', 50", "source/other, 50", "cluster/deleted, 10"})
+  void trustsACommittedOffsetUnlessItBelongsToADeletedTopic(String metadata, long expectedOffset) {
+    var start =
+        AssignedPartition.chooseStart(
+            new AssignedPartition.Assigned(), new OffsetAndMetadata(50, metadata), SAMPLE);
+
+    assertThat(start.position().offset()).isEqualTo(expectedOffset);
+    assertThat(start.resetMessage() == null).isEqualTo(expectedOffset == 50);
+  }
+
+  @Test
+  void readsATruncatedLogFromWhereItDiverges() {
+    var start =
+        AssignedPartition.chooseStart(new AssignedPartition.OutOfRange(50, 40), null, SAMPLE);
+
+    assertThat(start.position().offset()).isEqualTo(40);
+  }
+
+  @Test
+  void commitsNothingBeforeTheNoticeOfAResetAndThenTheFirstPendingRecord() {
+    PendingRecord notice = readRecord(-1, -1);
+    readRecord(10, 0);
+    backlog.completeRecord(readRecord(11, 0));
+    assertThat(backlog.findCompletedPosition()).isNull();
+
+    backlog.completeRecord(notice);
+    assertThat(backlog.findCompletedPosition())
+        .isEqualTo(new OffsetAndMetadata(10, Optional.of(7), ""));
+  }
+
+  @Test
+  void theLagOfABacklogIsTheAgeOfItsFirstRecord() {
+    assertThat(lag.computeLagRecords()).isNaN();
+    readRecord(0, 400_000);
+    lag.addSample(50, 1_000_000);
+
+    assertThat(lag.computeLagSeconds(1_000_000)).isEqualTo(600);
+    assertThat(lag.computeLagRecords()).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 11", "9000000, 10"})
+  void theLagGrowsFromTheLastSampleWhateverTheTimestamps(long timestamp, double expectedSeconds) {
+    backlog.completeRecord(readRecord(0, 0));
+    lag.addSample(1, 1_000_000);
+    readRecord(1, timestamp);
+    lag.addSample(2, 1_001_000);
+    lag.addSample(3, 1_002_000);
+
+    assertThat(lag.computeLagSeconds(1_011_000)).isEqualTo(expectedSeconds);
+  }
+
+  @Test
+  void theLagGrowsWithoutSamples() {
+    backlog.completeRecord(readRecord(0, 0));
+    lag.addSample(1, 1_000_000);
+
+    assertThat(lag.computeLagSeconds(1_060_000)).isEqualTo(60);
+  }
+}
