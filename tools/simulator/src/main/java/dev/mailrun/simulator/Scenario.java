@@ -185,6 +185,11 @@ enum Scenario {
     return DEFAULT_ROTATION.get(Math.floorMod(seed, DEFAULT_ROTATION.size()));
   }
 
+  /** Returns the scenario of a seed in a rotation that has each scenario once. */
+  static Scenario getFromAll(long seed) {
+    return values()[Math.floorMod(seed, values().length)];
+  }
+
   ClusterShape drawShape(RandomGenerator random) {
     return drawShape.apply(random);
   }

@@ -35,6 +35,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "One of ${COMPLETION-CANDIDATES} (default: most of them in rotation).")
   private @Nullable Scenario scenario;
 
+  @Option(names = "--all-scenarios", description = "Rotate through every scenario equally.")
+  private boolean allScenarios;
+
   @Option(names = "--threads", description = "Seeds to run at once (default: one per core).")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -53,6 +56,10 @@ public final class SimulateCommand implements Callable<Integer> {
           spec.commandLine(),
           "--count, --threads and --max-failures must be positive, and --trace needs --count 1");
     }
+    if (allScenarios && scenario != null) {
+      throw new ParameterException(
+          spec.commandLine(), "--scenario and --all-scenarios are mutually exclusive");
+    }
     System.setProperty("org.slf4j.simpleLogger.log.dev.mailrun", trace ? "debug" : "off");
     // A trace names the thread after the simulated time and machine.
     System.setProperty("org.slf4j.simpleLogger.showThreadName", "true");
@@ -61,7 +68,10 @@ public final class SimulateCommand implements Callable<Integer> {
     return trace ? traceSeed(out) : runSeeds(out);
   }
 
-  private Scenario getScenario(long seed) {
+  Scenario getScenario(long seed) {
+    if (allScenarios) {
+      return Scenario.getFromAll(seed);
+    }
     return scenario != null ? scenario : Scenario.getDefault(seed);
   }
 

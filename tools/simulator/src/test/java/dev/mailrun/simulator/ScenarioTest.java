@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -73,6 +74,14 @@ class ScenarioTest {
     assertThat(exitCode).isZero();
     assertThat(output.toString())
         .contains("%016x".formatted(Simulation.run(Scenario.WORKER_KILLS, 9, null).traceHash()));
+  }
+
+  @Test
+  void consecutiveSeedsCoverAllScenarios() {
+    SimulateCommand command = CommandLine.populateCommand(new SimulateCommand(), "--all-scenarios");
+
+    assertThat(LongStream.range(-7, Scenario.values().length - 7).mapToObj(command::getScenario))
+        .containsExactlyInAnyOrder(Scenario.values());
   }
 
   @Test
