@@ -191,6 +191,22 @@ class DiskMarkTest {
     assertThat(queryDiskStates(node)).containsOnly(DiskState.DISK_STATE_OK);
   }
 
+  @Test
+  void readinessOfTheFirstRestartedNodeNamesTheMissingMajority() {
+    nodes.forEach(SimulatedNode::kill);
+    node.start();
+    runSeconds(4);
+
+    assertThat(node.getMember().findUnreadyCause())
+        .contains("majority", "podManagementPolicy: Parallel")
+        .doesNotContain("cluster init");
+
+    nodes.subList(1, 3).forEach(SimulatedNode::start);
+    runSeconds(4);
+
+    assertThat(node.getMember().findUnreadyCause()).isNull();
+  }
+
   /** The outage drops the worker's packets, so its connection attempts get no answer. */
   @Test
   void workerReturnsItsMarksWellWithinTheTimeoutAfterAnyOutage() {

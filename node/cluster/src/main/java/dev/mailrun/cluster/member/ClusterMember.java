@@ -227,7 +227,7 @@ public final class ClusterMember {
    * Returns whether the node has cluster time, and its replicas have caught up since it started.
    */
   public boolean isReady() {
-    return !stopping && joined != null && joined.isReady();
+    return !stopping && joined != null && joined.findUnreadyCause() == null;
   }
 
   public DiskState getDiskState() {
@@ -239,6 +239,12 @@ public final class ClusterMember {
     if (isReady()) {
       return null;
     }
+    if (stopping) {
+      return "The node is shutting down";
+    }
+    if (joined == null) {
+      return "The node is in no cluster. It waits for a seed to admit it, or for 'mailrun cluster init'";
+    }
     ClusterClock.WallComparison comparison = getClock().compareToWallClocks();
     if (comparison != null && comparison.awaitsCorrection()) {
       return "The time of a log is %d ms ahead of the wall clocks. If they are slow, set them; if they are right, run 'mailrun cluster correct-time'"
@@ -247,7 +253,7 @@ public final class ClusterMember {
     if (getDiskState() != DiskState.DISK_STATE_OK) {
       return DiskMonitor.describeWait(getDiskState(), settings.name());
     }
-    return "The node is waiting for 'mailrun cluster init', catching up, much slower than its peers or shutting down";
+    return joined.findUnreadyCause();
   }
 
   /** Returns whether the replicas are still applying their log after a restart. */

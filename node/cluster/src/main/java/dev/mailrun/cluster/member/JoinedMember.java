@@ -152,16 +152,26 @@ final class JoinedMember {
     return replicas.isReplaying();
   }
 
-  boolean isReady() {
+  /** Returns the first condition of readiness that does not hold, or null if all hold. */
+  @Nullable String findUnreadyCause() {
     Topology topology = history.getTopology();
     caughtUp = caughtUp || topology.getMap().getPartitionsList().stream().allMatch(this::isServed);
     NodeInfo listed = topology.findNode(nodeId);
-    return caughtUp
-        && !isReplaying()
-        && replicas.getFitness() != Fitness.FITNESS_SLOW
-        && listed != null
-        && listed.getClientAddress().equals(context.self().getClientAddress())
-        && clock.isAvailable();
+    if (listed == null || !listed.getClientAddress().equals(context.self().getClientAddress())) {
+      return "The cluster map does not list the node with its client address";
+    }
+    if (isReplaying()) {
+      return "The node is replaying its log";
+    }
+    if (!clock.isAvailable()) {
+      return "The node has no cluster time, which needs a majority of nodes whose clocks agree. Start the other nodes without waiting for this one; a StatefulSet needs 'podManagementPolicy: Parallel'";
+    }
+    if (!caughtUp) {
+      return "A replica of the node has no leader or is catching up; see 'mailrun cluster status'";
+    }
+    return replicas.getFitness() == Fitness.FITNESS_SLOW
+        ? "The node is much slower than its peers"
+        : null;
   }
 
   void shutDown(Runnable onStopped) {
