@@ -91,12 +91,18 @@ final class S3Server implements AutoCloseable {
         new S3Store.Settings(endpoint, REGION, bucket, prefix, ACCESS_KEY_ID, secretKey, timeout));
   }
 
+  URI getEndpoint() {
+    return endpoint;
+  }
+
+  Path writeCredentials(Path file) throws IOException {
+    return Files.writeString(
+        file, "access-key-id = " + ACCESS_KEY_ID + "\nsecret-access-key = " + SECRET_ACCESS_KEY);
+  }
+
   /** Returns the options of a node that backs up to {@code prefix}. */
   List<String> createNodeOptions(String prefix) throws IOException {
-    Path credentials =
-        Files.writeString(
-            directory.resolve("credentials"),
-            "access-key-id = " + ACCESS_KEY_ID + "\nsecret-access-key = " + SECRET_ACCESS_KEY);
+    Path credentials = writeCredentials(directory.resolve("credentials"));
     return List.of(
         "--backup-location=s3://" + BUCKET + "/" + prefix,
         "--backup-s3-endpoint=" + endpoint,

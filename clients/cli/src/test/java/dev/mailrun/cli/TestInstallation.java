@@ -64,10 +64,15 @@ public final class TestInstallation {
 
   /** Runs a command to its end. */
   public Result run(Map<String, String> environment, String... arguments) throws Exception {
-    Path output = Files.createTempFile(root, "output", null);
-    Path error = Files.createTempFile(root, "error", null);
     ProcessBuilder builder = createProcess(arguments);
     builder.environment().putAll(environment);
+    return runProcess(builder, root);
+  }
+
+  /** Runs any program to its end, with its output in files of {@code outputDirectory}. */
+  static Result runProcess(ProcessBuilder builder, Path outputDirectory) throws Exception {
+    Path output = Files.createTempFile(outputDirectory, "output", null);
+    Path error = Files.createTempFile(outputDirectory, "error", null);
     Process process = builder.redirectOutput(output.toFile()).redirectError(error.toFile()).start();
     int exitCode = TestProcesses.waitForExit(process);
     return new Result(exitCode, Files.readString(output), Files.readString(error));
