@@ -79,6 +79,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Fitness to lead](fitness.md)
 - [Leadership in proportion to capacity](capacity.md)
 - [A node's fixed cost](fixed-cost.md)
+- [The container image and the Helm chart](kubernetes.md)
 
 ## Time
 

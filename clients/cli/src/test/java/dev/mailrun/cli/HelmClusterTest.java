@@ -27,19 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 class HelmClusterTest {
   private static final int NODE_COUNT = 3;
   private static final String GATEWAY_ADDRESS = "127.0.0.2";
-  private static final String VALUES =
-      """
-      credentialsSecret: credentials
-      webhooksSecret: webhooks
-      port: %d
-      node:
-        jvmOptions: &jvmOptions [-XX:TieredStopAtLevel=1, -XX:+UseSerialGC, -Xms32m, -Xmx256m]
-        settings: {warm-up: 0s}
-      gateway: {jvmOptions: *jvmOptions}
-      backup:
-        interval: 1s
-        s3: {location: "s3://%s/orders", endpoint: "%s", credentialsSecret: s3}
-      """;
 
   @TempDir private Path directory;
   private final int port = TestPorts.findFreePorts(3);
@@ -63,11 +50,7 @@ class HelmClusterTest {
     var chart = new HelmChart(HelmChart.SOURCE, directory);
     try (var server = new S3Server(directory.resolve("s3"))) {
       createSecrets(server);
-      Path values =
-          Files.writeString(
-              directory.resolve("values.yaml"),
-              VALUES.formatted(port, S3Server.BUCKET, server.getEndpoint()));
-      objects = chart.renderObjects("--values=" + values);
+      objects = chart.renderObjects("--values=" + writeValues(server));
       namespace =
           new LocalPod.Namespace(directory, new TestInstallation(directory.resolve("image")));
 
@@ -86,6 +69,24 @@ class HelmClusterTest {
       assertThat(runInFirstPod("restore", "--at=latest", "--verify-only").path("runCount").asInt())
           .isOne();
     }
+  }
+
+  private Path writeValues(S3Server server) throws IOException {
+    return Files.writeString(
+        directory.resolve("values.yaml"),
+        """
+      credentialsSecret: credentials
+      webhooksSecret: webhooks
+      port: %d
+      node:
+        jvmOptions: &jvmOptions [-XX:TieredStopAtLevel=1, -XX:+UseSerialGC, -Xms32m, -Xmx256m]
+        settings: {warm-up: 0s}
+      gateway: {jvmOptions: *jvmOptions}
+      backup:
+        interval: 1s
+        s3: {location: "s3://%s/orders", endpoint: "%s", credentialsSecret: s3}
+      """
+            .formatted(port, S3Server.BUCKET, server.getEndpoint()));
   }
 
   private void createSecrets(S3Server server) throws Exception {
