@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -31,16 +30,16 @@ public final class BlockDevices {
   /** Returns whether two existing paths share no file system, disk or pool. */
   public static boolean areSeparate(Path first, Path second) {
     try {
-      FileStore firstStore = Files.getFileStore(first);
-      FileStore secondStore = Files.getFileStore(second);
+      MountEntry firstMount = MountEntry.findMount(first);
+      MountEntry secondMount = MountEntry.findMount(second);
       // An overlay does not name the file system that takes its writes, but reports its size.
       boolean mayBeSameOverlay =
-          (firstStore.type().equals("overlay") || secondStore.type().equals("overlay"))
-              && firstStore.getTotalSpace() == secondStore.getTotalSpace();
+          (firstMount.type().equals("overlay") || secondMount.type().equals("overlay"))
+              && first.toFile().getTotalSpace() == second.toFile().getTotalSpace();
       return !mayBeSameOverlay
           && Collections.disjoint(
-              listDisks(SYSFS, readDeviceNumber(first), firstStore.name()),
-              listDisks(SYSFS, readDeviceNumber(second), secondStore.name()));
+              listDisks(SYSFS, readDeviceNumber(first), firstMount.source()),
+              listDisks(SYSFS, readDeviceNumber(second), secondMount.source()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot find the disk of " + first + ": " + e, e);
     }
@@ -48,7 +47,7 @@ public final class BlockDevices {
 
   /** Returns the volume IDs of the disks that hold {@code path}, for those that have one. */
   static Set<String> listVolumeIds(Path path) throws IOException {
-    return listVolumeIds(SYSFS, readDeviceNumber(path), Files.getFileStore(path).name());
+    return listVolumeIds(SYSFS, readDeviceNumber(path), MountEntry.findMount(path).source());
   }
 
   static Set<String> listVolumeIds(Path sysfs, String deviceNumber, String source)
