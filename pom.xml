@@ -36,6 +36,7 @@
     <module>tools/examples</module>
     <module>tools/bench</module>
     <module>tools/simulator</module>
+    <module>tools/simulator-tests</module>
     <module>tools/verification</module>
     <module>clients/cli</module>
   </modules>

@@ -186,8 +186,10 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- These tests start clusters, so each JVM gets eight cores. -->
-          <forkCount>0.125C</forkCount>
+          <!-- These tests start clusters, so each JVM gets six cores. -->
+          <forkCount>0.16C</forkCount>
+          <!-- The longest test classes are then among the first to start. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <!-- Without the sign, Maven evaluates the value to null, and all JVMs share their ports. -->
             <forkNumber>+${surefire.forkNumber}</forkNumber>

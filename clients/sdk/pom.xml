@@ -10,6 +10,8 @@
   <artifactId>mailrun-sdk</artifactId>
   <description>Java client and worker</description>
   <properties>
+    <!-- Other modules wait for these tests. -->
+    <forkCount>0.2C</forkCount>
     <maven.compiler.release>21</maven.compiler.release>
     <published.skip>false</published.skip>
   </properties>

@@ -10,6 +10,8 @@
   <artifactId>mailrun-engine</artifactId>
   <description>Run state machine</description>
   <properties>
+    <!-- Other modules wait for these tests. -->
+    <forkCount>0.2C</forkCount>
     <maven.compiler.release>21</maven.compiler.release>
   </properties>
   <dependencies>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>mailrun-cluster</artifactId>
   <description>Cluster time, membership, placement and the controller</description>
+  <properties>
+    <!-- Other modules wait for these tests. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>mailrun-replication</artifactId>
   <description>Hosts the Raft groups of one node on a shared log and store</description>
+  <properties>
+    <!-- Other modules wait for these tests. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>mailrun-server</artifactId>
   <description>Node: partitions, timers, task dispatch and the HTTP API</description>
+  <properties>
+    <!-- Other modules wait for these tests. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>mailrun-storage</artifactId>
   <description>Write-ahead log, record log, RocksDB store and data directory</description>
+  <properties>
+    <!-- Other modules wait for these tests. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>

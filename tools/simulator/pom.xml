@@ -9,9 +9,6 @@
   </parent>
   <artifactId>mailrun-simulator</artifactId>
   <description>Deterministic simulation of a whole cluster</description>
-  <properties>
-    <jacoco.version>0.8.16</jacoco.version>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.mailrun</groupId>
@@ -32,57 +29,5 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.jacoco</groupId>
-      <artifactId>org.jacoco.agent</artifactId>
-      <version>${jacoco.version}</version>
-      <classifier>runtime</classifier>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.jacoco</groupId>
-      <artifactId>org.jacoco.core</artifactId>
-      <version>${jacoco.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.mailrun</groupId>
-      <artifactId>mailrun-test-support</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>org.jacoco</groupId>
-        <artifactId>jacoco-maven-plugin</artifactId>
-        <version>${jacoco.version}</version>
-        <executions>
-          <execution>
-            <goals>
-              <goal>prepare-agent</goal>
-            </goals>
-            <configuration>
-              <propertyName>coverage.agent</propertyName>
-              <includes>dev.mailrun.*</includes>
-              <excludes>dev.mailrun.protocol.*:dev.mailrun.simulator.*</excludes>
-              <output>none</output>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <argLine>${test.jvm.options} -Xmx4g @{coverage.agent}</argLine>
-          <forkCount>0.25C</forkCount>
-          <!-- SimulationTest takes longest, and is then among the first to start. -->
-          <runOrder>alphabetical</runOrder>
-          <!-- Earlier tests would initialize classes, which changes the coverage of the seeds. -->
-          <reuseForks>false</reuseForks>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

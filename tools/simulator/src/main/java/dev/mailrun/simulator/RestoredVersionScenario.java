@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup captures runs that are runnable, wait, sleep or have yet to start a child. Each then
@@ -68,15 +69,26 @@ final class RestoredVersionScenario {
 
   private List<SourceBuild> lastBuilds = List.of();
 
-  private RestoredVersionScenario(Simulation simulation) {
+  /** Whether the backup's build is killed in the restored cluster while it has a task. */
+  private final boolean losesTask;
+
+  private @Nullable SimulatedWorker workerToKill;
+
+  private RestoredVersionScenario(Simulation simulation, boolean losesTask) {
     this.simulation = simulation;
+    this.losesTask = losesTask;
     scheduler = simulation.scheduler;
     random = simulation.random.split();
-    sourceVersion = random.nextInt(3);
+    sourceVersion = random.nextInt(losesTask ? 1 : 0, 3);
   }
 
   static void run(Simulation simulation) {
-    var scenario = new RestoredVersionScenario(simulation);
+    var scenario = new RestoredVersionScenario(simulation, false);
+    scenario.restoreAndFinishRuns(scenario.backUpAndFinishRuns());
+  }
+
+  static void runWithBuildLoss(Simulation simulation) {
+    var scenario = new RestoredVersionScenario(simulation, true);
     scenario.restoreAndFinishRuns(scenario.backUpAndFinishRuns());
   }
 
@@ -117,8 +129,8 @@ final class RestoredVersionScenario {
   }
 
   private void restoreAndFinishRuns(List<RunRow> rows) {
-    boolean namesBuilds = random.nextInt(4) > 0;
-    boolean keepsBuild = random.nextInt(3) == 0;
+    boolean namesBuilds = random.nextInt(4) > 0 || losesTask;
+    boolean keepsBuild = random.nextInt(3) == 0 || losesTask;
     int version = keepsBuild ? sourceVersion : random.nextInt(Math.max(1, sourceVersion), 4);
     var target =
         new SimulatedCluster(
@@ -129,13 +141,18 @@ final class RestoredVersionScenario {
             scheduler, target, new Clients(scheduler, target, random.split()), random.split());
     target.initializeForRestore();
     SimulatedWorker worker = addWorker(target, keepsBuild ? SOURCE_BUILD_ID : "target", version);
+    workerToKill = losesTask ? worker : null;
     operator.restoreRows(
         rows, PartitionEngine.STATE_MACHINE_VERSION, namesBuilds ? lastBuilds : List.of());
     RUN_IDS.forEach(runId -> releaseRun(operator, runId));
     if (namesBuilds && keepsBuild && version > 0) {
       // The tasks that the backup's build loses here must not give version 0 on its successor.
-      scheduler.runFor(new Latency(0, LOAD_PERIOD.toNanos() / 10).draw(random));
-      worker.kill();
+      if (losesTask) {
+        target.waitUntil("the worker has got a task", () -> workerToKill == null, Operator.TIMEOUT);
+      } else {
+        scheduler.runFor(new Latency(0, LOAD_PERIOD.toNanos() / 10).draw(random));
+        worker.kill();
+      }
       addWorker(target, "successor", version);
     }
     faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
@@ -203,6 +220,10 @@ final class RestoredVersionScenario {
   }
 
   private int ship(WorkflowContext context, Prelude prelude, int latestVersion) {
+    if (workerToKill != null) {
+      scheduler.schedule(Duration.ZERO, workerToKill::kill);
+      workerToKill = null;
+    }
     if (prelude == Prelude.SLEEP) {
       context.sleep(SLEEP_DURATION);
     } else if (prelude != Prelude.NOTHING) {

@@ -105,6 +105,7 @@ enum Scenario {
   FEED_RECOVERY(FeedScenario.wrapRecovery(LostMajorityScenario::run), ClusterShape::drawMedium),
   FEED_EXPIRY(FeedScenario::runUntilExpiry, RetentionScenario::drawShape),
   RESTORED_VERSIONS(RestoredVersionScenario::run),
+  RESTORED_BUILD_LOSS(RestoredVersionScenario::runWithBuildLoss),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
   FORMAT_SWEEP(simulation -> FormatSweepScenario.run(simulation, 1)),
   VERSION_2_RESTORE(simulation -> FormatSweepScenario.run(simulation, 2)),
@@ -162,6 +163,7 @@ enum Scenario {
                   .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
                   .filter(
                       scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)
+                  .filter(scenario -> scenario != PREFIXES && scenario != RESTORED_BUILD_LOSS)
                   .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
           .toList();
 

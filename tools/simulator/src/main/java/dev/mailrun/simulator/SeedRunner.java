@@ -20,6 +20,8 @@ final class SeedRunner {
   /** A prime, so that every scenario of the default rotation is repeated. */
   private static final int REPEATED_SEED_INTERVAL = 37;
 
+  record Job(Scenario scenario, long seed) {}
+
   record Failure(Scenario scenario, long seed, Throwable cause) {
     String describe() {
       return "%s%nRepeat with: bin/mailrun simulate --scenario %s --seed %d --trace"
@@ -29,20 +31,26 @@ final class SeedRunner {
 
   record Summary(long passedCount, List<Failure> failures, Map<String, Long> counters) {}
 
-  private final LongFunction<Scenario> getScenario;
   private final int maxFailureCount;
   private final Consumer<Failure> onFailure;
   private final List<Failure> failures = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private long passedCount;
 
-  SeedRunner(LongFunction<Scenario> getScenario, int maxFailureCount, Consumer<Failure> onFailure) {
-    this.getScenario = getScenario;
+  SeedRunner(int maxFailureCount, Consumer<Failure> onFailure) {
     this.maxFailureCount = maxFailureCount;
     this.onFailure = onFailure;
   }
 
-  Summary run(long firstSeed, long seedCount, int threadCount) {
+  /** Runs consecutive seeds, each with the scenario that {@code getScenario} returns for it. */
+  Summary run(LongFunction<Scenario> getScenario, long firstSeed, long seedCount, int threadCount) {
+    return runJobs(
+        offset -> new Job(getScenario.apply(firstSeed + offset), firstSeed + offset),
+        seedCount,
+        threadCount);
+  }
+
+  Summary runJobs(LongFunction<Job> getJob, long seedCount, int threadCount) {
     AtomicLong nextOffset = new AtomicLong();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (int i = 0; i < threadCount; i++) {
@@ -50,7 +58,8 @@ final class SeedRunner {
             () -> {
               long offset;
               while (shouldContinue() && (offset = nextOffset.getAndIncrement()) < seedCount) {
-                runSeed(firstSeed + offset);
+                Job job = getJob.apply(offset);
+                runSeed(job.scenario(), job.seed());
               }
             });
       }
@@ -58,8 +67,7 @@ final class SeedRunner {
     return summarize();
   }
 
-  private void runSeed(long seed) {
-    Scenario scenario = getScenario.apply(seed);
+  private void runSeed(Scenario scenario, long seed) {
     try {
       Simulation.Result result = Simulation.run(scenario, seed, null);
       if (seed % REPEATED_SEED_INTERVAL == 0

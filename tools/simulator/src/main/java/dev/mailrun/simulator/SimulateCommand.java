@@ -89,9 +89,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private int runSeeds(PrintWriter out) {
     long startNanos = System.nanoTime();
-    SeedRunner runner =
-        new SeedRunner(
-            this::getScenario, maxFailureCount, failure -> out.println(failure.describe()));
+    SeedRunner runner = new SeedRunner(maxFailureCount, failure -> out.println(failure.describe()));
     SeedRunner.Summary summary;
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
@@ -100,7 +98,7 @@ public final class SimulateCommand implements Callable<Integer> {
               PROGRESS_INTERVAL_SECONDS,
               PROGRESS_INTERVAL_SECONDS,
               TimeUnit.SECONDS);
-      summary = runner.run(firstSeed, seedCount, threadCount);
+      summary = runner.run(this::getScenario, firstSeed, seedCount, threadCount);
     }
     summary.counters().forEach((name, count) -> out.printf("%-32s %,15d%n", name, count));
     printTotals(out, summary, startNanos);

@@ -14,7 +14,7 @@ class PostponementTest {
   @Test
   void suspensionOfOneNodeBesideRestartedPeersPostponesNoTimeout() {
     SeedRunner.Summary summary =
-        new SeedRunner(_ -> Scenario.SUSPENDED_SURVIVOR, 3, _ -> {}).run(FIRST_SEED, SEED_COUNT, 4);
+        new SeedRunner(3, _ -> {}).run(_ -> Scenario.SUSPENDED_SURVIVOR, FIRST_SEED, SEED_COUNT, 4);
 
     assertThat(summary.failures()).map(SeedRunner.Failure::describe).isEmpty();
     assertThat(summary.passedCount()).isEqualTo(SEED_COUNT);
