@@ -41,6 +41,9 @@ was applied to both clusters alike, and the new ledger did not know the changes 
 change, the old branch may have begun here and the new one in the source. Letting the operator's choice win would break the promise of an ordinary canary in a cluster whose restored state nobody
 ended, so the run parks until that build returns or version 0 is chosen.
 
+A directed scenario, `restored-build-loss`, then executed two branches in 3 of 200 seeds. The task had listed a lost build without the change, so the worker took version 0. Before its commit, that build
+recorded the change for another run. The check saw no lacking build, and let the backup's build record any version. Version 0 after a loss in the restored cluster now always needs the choice, and the run's next task takes the right version.
+
 A backup of a restored cluster has runs that depend on two sets of builds. Each keeps the earlier backup's only build, and is certain only if the two agree.
 Marking them all uncertain was simpler, but would park runs in the common case of one build and a restored state that nobody needed to end.
 

@@ -186,7 +186,8 @@ public final class RestoredVersions {
 
   /**
    * Returns a build whose loss in this cluster alone has caused version 0, or null. It may have
-   * begun the old branch here, while the backup's cluster may have taken the new one.
+   * begun the old branch here, while the backup's cluster may have taken the new one. If no build lacks
+   * the change any longer, the ledger has learned of it since the task was dispatched.
    */
   private @Nullable BuildRecord findConflictingLoss(MarkerEntry marker) {
     List<BuildRecord> lacking =
@@ -195,9 +196,9 @@ public final class RestoredVersions {
             .toList();
     return policy.getRestored()
             && marker.getValue() == 0
-            && !lacking.isEmpty()
+            && !laterLostBuilds.isEmpty()
             && laterLostBuilds.containsAll(lacking)
-        ? lacking.getFirst()
+        ? (lacking.isEmpty() ? laterLostBuilds : lacking).getFirst()
         : null;
   }
 
@@ -205,7 +206,7 @@ public final class RestoredVersions {
     String changeId = marker.getName();
     BuildRecord lost = findConflictingLoss(marker);
     if (lost != null) {
-      return ("The run is restored, and build \"%s\", which is not known to have change \"%s\", has lost its task since."
+      return ("The run is restored, and build \"%s\", which was not known to have change \"%s\", has lost its task since."
               + " Start a worker of that build, or choose version 0 with 'mailrun versions set' if the old cluster's code lacked the change")
           .formatted(lost.getBuildId(), changeId);
     }

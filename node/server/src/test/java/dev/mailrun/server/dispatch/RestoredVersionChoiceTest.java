@@ -109,6 +109,22 @@ class RestoredVersionChoiceTest {
   }
 
   @Test
+  void version0ParksAlthoughTheLostBuildRecordsTheChangeDuringTheTask() {
+    executeOtherRun("source", 1);
+    startRunAndRestore();
+    loseTask("other");
+    var worker = new TestWorker(harness, "source", 1);
+    Task task = worker.takeTasksAfter(5_000).getFirst();
+    assertThat(task.hasEarlierBuilds()).isTrue();
+    assertThat(task.getEarlierBuilds().getChangeIdsList()).isEmpty();
+    executeOtherRun("other", 1);
+
+    assertThat(commitVersion(worker, task, 0)).isEqualTo(PARKED);
+    harness.dispatcher.detach(worker.session);
+    assertThat(passChange("source", 1)).isEqualTo(1);
+  }
+
+  @Test
   void lastBuildIsNamedAlthoughItHasStoppedWithoutATask() {
     executeOtherRun("first", 0);
     awaitDeactivation();
