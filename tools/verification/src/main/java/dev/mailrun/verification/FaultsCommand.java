@@ -90,10 +90,7 @@ final class FaultsCommand implements Callable<Integer> {
     boolean clusterRecovered = recordTrace(faultLog, output);
     var settings =
         new HistoryChecker.Settings(
-            Duration.ZERO,
-            Fault.readLog(faultLog),
-            !ignoresTimeLimits,
-            hasRegions ? LocalCluster.MAX_PROPAGATION_DELAY : Duration.ZERO);
+            Duration.ZERO, Fault.readLog(faultLog), !ignoresTimeLimits, hasRegions);
     boolean violated =
         HistoryChecker.checkTrace(directory.getTraceDirectory(), settings, output).hasViolations();
     if (!clusterRecovered) {

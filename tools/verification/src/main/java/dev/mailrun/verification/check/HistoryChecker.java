@@ -27,6 +27,7 @@ import org.HdrHistogram.Histogram;
 public final class HistoryChecker {
   private static final long HEALTHY_DECISION_P99_MILLIS = 100;
   private static final long ZONE_RETURN_SEND_P99_MILLIS = 100;
+  private static final long REGION_RETURN_SEND_P99_MILLIS = 150;
 
   /** Bounds memory to this many shards, whatever the number of cores. */
   private static final int MAX_CONCURRENT_SHARD_COUNT = 8;
@@ -44,15 +45,12 @@ public final class HistoryChecker {
    *     clocks of nodes
    * @param faults every fault that was injected, ordered by start
    * @param enforcesTimeLimits false to measure delays without judging them
-   * @param propagationDelay what the distance between regions can add to a send
+   * @param hasRegions whether the nodes are in three regions
    */
   public record Settings(
-      Duration clockTolerance,
-      List<Fault> faults,
-      boolean enforcesTimeLimits,
-      Duration propagationDelay) {
+      Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits, boolean hasRegions) {
     public Settings(Duration clockTolerance, List<Fault> faults, boolean enforcesTimeLimits) {
-      this(clockTolerance, faults, enforcesTimeLimits, Duration.ZERO);
+      this(clockTolerance, faults, enforcesTimeLimits, /* hasRegions= */ false);
     }
   }
 
@@ -131,7 +129,7 @@ public final class HistoryChecker {
     checkP99(
         Promise.ZONE_RETURN,
         delays.getZoneReturnSends(),
-        ZONE_RETURN_SEND_P99_MILLIS + settings.propagationDelay().toMillis(),
+        settings.hasRegions() ? REGION_RETURN_SEND_P99_MILLIS : ZONE_RETURN_SEND_P99_MILLIS,
         "send p99 while a zone returned");
   }
 

@@ -31,7 +31,7 @@ public enum Promise {
   CLUSTER_TIME("cluster time is not ahead of true time"),
   PROGRESS("every run closes once faults have ended"),
   FAILOVER("sends resume within 2 s of a crash"),
-  ZONE_RETURN("no refusal, and sends take 100 ms at p99"),
+  ZONE_RETURN("no refusal, and sends take 100 ms at p99, or 150 ms across regions"),
   TIMER_LATENESS("healthy: decided in 100 ms at p99, 1 s at most");
 
   private final String summary;

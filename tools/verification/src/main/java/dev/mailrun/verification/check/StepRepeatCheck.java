@@ -61,7 +61,9 @@ final class StepRepeatCheck extends RunCheck {
             getAttempt(attempt).getWorkerPid(), startMicros, startMicros)) {
       return "their worker was killed or frozen";
     }
-    return workerFaults.wereCutOff(startMicros, endMicros) ? "workers were cut off" : null;
+    return workerFaults.wereCutOff(run.getRunId(), startMicros, endMicros)
+        ? "workers were cut off"
+        : null;
   }
 
   private void checkBranch(@Nullable TraceRecord previous, TraceRecord attempt) {

@@ -29,10 +29,12 @@ final class WorkerFaults {
         .anyMatch(f -> overlaps(f.getInvokedMicros(), f.getTimeMicros(), startMicros, endMicros));
   }
 
-  boolean wereCutOff(long startMicros, long endMicros) {
+  /** Returns whether workers may have lost their path to the leader of the run. */
+  boolean wereCutOff(String runId, long startMicros, long endMicros) {
     return disconnections.stream()
-        .anyMatch(
-            f -> overlaps(f.startMillis() * 1_000, f.endMillis() * 1_000, startMicros, endMicros));
+        .filter(
+            f -> overlaps(f.startMillis() * 1_000, f.endMillis() * 1_000, startMicros, endMicros))
+        .anyMatch(fault -> fault.affectsRun(runId));
   }
 
   private static boolean overlaps(

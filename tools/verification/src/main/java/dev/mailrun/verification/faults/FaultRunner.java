@@ -274,7 +274,7 @@ public final class FaultRunner {
     NetworkProxy proxy = cluster.getProxy();
     log.recordFault(
         Fault.Scope.ZONE,
-        FaultKind.CUT_ZONE + " " + zone,
+        FaultKind.CUT_ZONE + " " + zone + Fault.formatSlots(cluster.listLedSlots(zone)),
         () -> {
           proxy.blockLinks((sender, receiver) -> isInside.test(sender) != isInside.test(receiver));
           Thread.sleep(ZONE_OUTAGE);

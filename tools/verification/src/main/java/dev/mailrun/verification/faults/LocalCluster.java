@@ -1,9 +1,12 @@
 package dev.mailrun.verification.faults;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.verification.workload.ClusterAccess;
 import dev.mailrun.verification.workload.Launcher;
 import java.io.IOException;
@@ -25,9 +28,6 @@ import java.util.stream.IntStream;
 
 /** Server processes on loopback, controlled only through signals, files and the HTTP API. */
 public final class LocalCluster implements AutoCloseable {
-  /** An HTTP send from east through a node in west, to a leader in central that commits in east. */
-  public static final Duration MAX_PROPAGATION_DELAY = Duration.ofMillis(60 + 70 + 20);
-
   private static final String HOST = "127.0.0.1";
   private static final String PROXIED_HOST = "127.0.0.2";
   private static final int ZONE_COUNT = 3;
@@ -237,6 +237,32 @@ public final class LocalCluster implements AutoCloseable {
             .map(node -> node.path("name").asText())
             .orElse("");
     return nodes.stream().filter(n -> n.toString().equals(name)).findAny().orElse(nodes.getFirst());
+  }
+
+  /** Returns the slots of the partitions that the nodes of {@code zone} lead. */
+  List<SlotRange> listLedSlots(int zone) throws InterruptedException {
+    JsonNode status = fetchStatus();
+    Set<String> names =
+        IntStream.range(0, nodes.size())
+            .filter(index -> getZone(index) == zone)
+            .mapToObj(index -> nodes.get(index).toString())
+            .collect(toSet());
+    Set<Integer> nodeIds =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> names.contains(node.path("name").asText()))
+            .map(node -> node.required("id").asInt())
+            .collect(toSet());
+    return status
+        .required("partitions")
+        .valueStream()
+        .filter(partition -> nodeIds.contains(partition.path("leaderNodeId").asInt()))
+        .map(
+            partition ->
+                new SlotRange(
+                    partition.path("firstSlot").asInt(), partition.path("endSlot").asInt()))
+        .toList();
   }
 
   private void forwardPorts() throws IOException {

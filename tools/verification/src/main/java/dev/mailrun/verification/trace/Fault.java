@@ -1,11 +1,16 @@
 package dev.mailrun.verification.trace;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * One line of a fault log: {@code START_MILLIS END_MILLIS SCOPE description}, in true time.
@@ -33,6 +38,30 @@ public record Fault(long startMillis, long endMillis, Scope scope, String descri
     WORKER,
     /** No worker was running. */
     WORKERS
+  }
+
+  private static final String SLOTS_PREFIX = " slots=";
+  private static final Pattern SLOT_RANGE = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
+
+  /** Returns the end of a description that limits the fault to the runs in {@code ranges}. */
+  public static String formatSlots(List<SlotRange> ranges) {
+    return ranges.stream()
+        .map(range -> range.firstSlot() + "-" + range.endSlot())
+        .collect(joining(",", SLOTS_PREFIX, ""));
+  }
+
+  /** Returns whether the run's slot is among those of the description, if that lists any. */
+  public boolean affectsRun(String runId) {
+    int index = description.lastIndexOf(SLOTS_PREFIX);
+    int slot = Slots.computeSlot(runId);
+    return index < 0
+        || SLOT_RANGE
+            .matcher(description.substring(index))
+            .results()
+            .anyMatch(
+                range ->
+                    Integer.parseInt(range.group(1)) <= slot
+                        && slot < Integer.parseInt(range.group(2)));
   }
 
   /** Returns the faults in {@code file}, ordered by their start. */

@@ -14,6 +14,8 @@ import static dev.mailrun.verification.trace.Answer.ANSWER_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.Fault;
@@ -31,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Shows that a correct trace passes every check, and that each check fails on a damaged one. */
 class HistoryCheckerTest {
+  private static final int RUN_SLOT = Slots.computeSlot("run");
+
   @Test
   void correctTracePassesAndExercisesEveryPromise(@TempDir Path directory) throws IOException {
     var trace = new SampleTrace();
@@ -195,6 +199,7 @@ class HistoryCheckerTest {
             t -> t.addWorkerFault(WORKER_PID, 1_063, 1_063).addRepeatedAttempt(),
             t -> t.addWorkerFault(WORKER_PID, 10, 59).addRepeatedAttempt(),
             t -> t.addFault(Fault.Scope.CRASH, 1_061, 1_061).addRepeatedAttempt(),
+            t -> t.addZoneCut(new SlotRange(0, RUN_SLOT)).addRepeatedAttempt(),
             t -> t.addFault(Fault.Scope.CLIENTS, 1_063, 2_000).addRepeatedAttempt())
         .map(damage -> expectViolation("STEP_REPEATS", "step was repeated without", damage))
         .toList();
@@ -349,6 +354,17 @@ class HistoryCheckerTest {
                     .setDelayMicros(101_000)),
         expectViolation(
             "ZONE_RETURN",
+            "send p99 while a zone returned is 151 ms",
+            t -> {
+              t.hasRegions = true;
+              t.addFault(Fault.Scope.RETURN, 1_530, 1_530)
+                  .sendAfterClose
+                  .setTimeMicros(1_681_000)
+                  .getSendBuilder()
+                  .setDelayMicros(151_000);
+            }),
+        expectViolation(
+            "ZONE_RETURN",
             "a send of .* was refused",
             t ->
                 t.addFault(Fault.Scope.RETURN, 1_530, 1_530)
@@ -375,6 +391,9 @@ class HistoryCheckerTest {
         expectPass(
             "a step ran again while workers were cut off",
             t -> t.addFault(Fault.Scope.CLIENTS, 1_061, 2_000).addRepeatedAttempt()),
+        expectPass(
+            "a step ran again while the zone of its leader was cut off",
+            t -> t.addZoneCut(new SlotRange(RUN_SLOT, RUN_SLOT + 1)).addRepeatedAttempt()),
         expectPass(
             "a step ran again after a failed attempt",
             t -> {

@@ -5,6 +5,7 @@ import static dev.mailrun.verification.trace.Answer.ANSWER_DUPLICATE;
 import static dev.mailrun.verification.trace.Answer.ANSWER_EVENT_CLOSED;
 import static dev.mailrun.verification.trace.Answer.ANSWER_RUN_CLOSED;
 
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Continuation;
 import dev.mailrun.verification.trace.Event;
@@ -38,6 +39,7 @@ final class SampleTrace {
 
   final List<TraceRecord.Builder> records = new ArrayList<>();
   final List<TraceRecord> workerFaults = new ArrayList<>();
+  boolean hasRegions;
   final List<Fault> faults = new ArrayList<>();
 
   final TraceRecord.Builder start = addRequest(1_000, 1_010, ANSWER_ACCEPTED);
@@ -196,6 +198,13 @@ final class SampleTrace {
     return this;
   }
 
+  SampleTrace addZoneCut(SlotRange ledSlots) {
+    faults.add(
+        new Fault(
+            1_061, 2_000, Fault.Scope.ZONE, "cut-zone 0" + Fault.formatSlots(List.of(ledSlots))));
+    return this;
+  }
+
   Send.Builder addOversizedSend() {
     return addSend(1_200, 1_210, Answer.ANSWER_PAYLOAD_TOO_LARGE, "large", 0)
         .getSendBuilder()
@@ -236,7 +245,7 @@ final class SampleTrace {
   }
 
   private HistoryChecker.Settings getSettings() {
-    return new HistoryChecker.Settings(Duration.ZERO, faults, true);
+    return new HistoryChecker.Settings(Duration.ZERO, faults, true, hasRegions);
   }
 
   private TraceRecord.Builder addSend(
