@@ -41,7 +41,9 @@ final class ReplyScenario {
   private static final List<String> RUN_IDS = RunSendScenario.createRunIds("desk-", 3);
   private static final int REQUEST_COUNT = 72;
 
-  /** A reply repeats this header, so the check of replies also finds a lost or wrong header. */
+  /**
+   * A reply repeats the payload and this header, so its check finds a lost or wrong one of either.
+   */
   private static final String REQUEST_HEADER = "request";
 
   private static final Duration HISTORY_RETENTION = Duration.ofSeconds(40);
@@ -120,7 +122,9 @@ final class ReplyScenario {
       }
       if (!isIgnored(request)) {
         question.reply(
-            question.headers().get(REQUEST_HEADER)
+            question.payload()
+                + ":"
+                + question.headers().get(REQUEST_HEADER)
                 + ":"
                 + context.randomUuid()
                 + " ".repeat(request % 5 == 0 ? 5_000 : 0));
@@ -144,7 +148,7 @@ final class ReplyScenario {
         .getPayloadBuilder()
         .setData(ByteString.copyFromUtf8("\"" + request + "\""))
         .getHeadersBuilder()
-        .putValues(REQUEST_HEADER, String.valueOf(request));
+        .putValues(REQUEST_HEADER, "header-" + request);
     waitingRequests.add(request);
     scheduler.schedule(
         delay,
@@ -180,7 +184,7 @@ final class ReplyScenario {
     check(
         isIgnored(request)
             ? isClosing && result.getReplyState() == ReplyState.REPLY_STATE_NONE
-            : reply.startsWith("\"" + request + ":")
+            : reply.startsWith("\"" + request + ":header-" + request + ":")
                 && replies.computeIfAbsent(request, _ -> reply).equals(reply),
         request,
         result);

@@ -186,8 +186,8 @@ public final class RestoredVersions {
 
   /**
    * Returns a build whose loss in this cluster alone has caused version 0, or null. It may have
-   * begun the old branch here, while the backup's cluster may have taken the new one. If no build lacks
-   * the change any longer, the ledger has learned of it since the task was dispatched.
+   * begun the old branch here, while the backup's cluster may have taken the new one. If no build
+   * lacks the change any longer, the ledger has learned of it since the task was dispatched.
    */
   private @Nullable BuildRecord findConflictingLoss(MarkerEntry marker) {
     List<BuildRecord> lacking =

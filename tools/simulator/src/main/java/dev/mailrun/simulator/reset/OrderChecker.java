@@ -23,6 +23,7 @@ import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunKey;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.workload.Operator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,12 @@ import java.util.TreeSet;
 
 /** Checks that the repairs of one run repeat no effect, and lose or repeat no event. */
 final class OrderChecker {
+  /**
+   * A delayed attempt arrives within one timeout, and announces a doubt of another and a margin.
+   */
+  private static final Duration MAX_DOUBT_DURATION =
+      Operator.REQUEST_TIMEOUT.multipliedBy(2).plusSeconds(1);
+
   private final Order order;
   private final Map<String, Long> sequencesByReferenceId = new HashMap<>();
   private final Set<String> refusedReferenceIds = new HashSet<>();
@@ -44,6 +51,8 @@ final class OrderChecker {
   private boolean isRestored;
   private boolean hasResentEvent;
   private boolean hasForwardedEvent;
+  private boolean hasRedirectedEvent;
+  private long doubtEndNanos;
 
   OrderChecker(Order order) {
     this.order = order;
@@ -65,12 +74,54 @@ final class OrderChecker {
     check(isRestored, finding);
   }
 
-  void recordSend(String referenceId, CommandResult result) {
+  void recordSend(String referenceId, CommandResult result, long nowNanos) {
     if (result.getSequence() == 0) {
+      recordRefusal(nowNanos);
       refusedReferenceIds.add(referenceId);
     } else {
       sequencesByReferenceId.put(referenceId, result.getSequence());
     }
+  }
+
+  void recordRefusal(long nowNanos) {
+    doubtEndNanos = nowNanos + MAX_DOUBT_DURATION.toNanos();
+  }
+
+  /** Returns whether the handler has the run's key at the end of {@code history}. */
+  boolean holdsKey(List<HistoryEntry> history) {
+    return history.reversed().stream()
+        .map(HistoryEntry::getKey)
+        .filter(change -> change.getKey().equals(order.getKey()))
+        .limit(1)
+        .anyMatch(
+            change ->
+                change.getOperation() != KEY_OPERATION_RELEASE
+                    && change.getResult() == RESULT_CODE_OK);
+  }
+
+  /** Returns whether the rival has the event that was sent to the key of the failed run. */
+  boolean recordRivalEvents(RunDescription rival) {
+    hasRedirectedEvent = !isRestored && isOpen(rival) && rival.getEventCount() > 0;
+    return hasRedirectedEvent;
+  }
+
+  /**
+   * Checks the cause of a refusal. The rival was read after it, and has not been terminated since.
+   */
+  void checkRefusal(String reason, RunDescription rival, long requestNanos) {
+    if (reason.contains("in use")) {
+      check(isOpen(rival), "its key has no open rival, but a reset is refused: " + reason);
+    } else if (reason.contains("/rival")) {
+      check(rival.getEventCount() > 0, "its rival has no event, but a reset is refused: " + reason);
+    } else if (reason.contains("earlier attempt may still arrive")) {
+      check(
+          isRestored || requestNanos < doubtEndNanos,
+          "no send is in doubt, but a reset is refused: " + reason);
+    }
+  }
+
+  private static boolean isOpen(RunDescription run) {
+    return run.getStartedAt() != 0 && run.getClosedAt() == 0;
   }
 
   void recordResolution(long sequence, long closedAt, boolean isResent) {
@@ -145,8 +196,9 @@ final class OrderChecker {
 
   void checkAcceptance(ResetRun request) {
     check(
-        request.getForce() || !(hasResentEvent || hasForwardedEvent),
+        request.getForce() || !(hasResentEvent || hasForwardedEvent || hasRedirectedEvent),
         "it is reset without force, although another run has its event");
+    hasRedirectedEvent = false;
   }
 
   void checkResume(CommandResult result) {

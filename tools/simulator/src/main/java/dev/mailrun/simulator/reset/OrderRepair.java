@@ -124,7 +124,7 @@ final class OrderRepair {
     operator.submitCommand(
         send.build(),
         result -> {
-          checker.recordSend(referenceId, result);
+          checker.recordSend(referenceId, result, scheduler.getNowNanos());
           onResult.accept(result);
         });
   }
@@ -164,7 +164,7 @@ final class OrderRepair {
     Runnable next = () -> submitReset(reset, history);
     switch (failureCount > 2 ? -1 : random.nextInt(5)) {
       case 0, 1 -> resolveDeadLetter(run, next);
-      case 2 -> startRival(next);
+      case 2 -> startRival(() -> sendToRival(history, next));
       case 3 -> sendWhileFailed(next);
       default -> next.run();
     }
@@ -242,16 +242,52 @@ final class OrderRepair {
         _ -> scheduler.schedule(POLL_INTERVAL.multipliedBy(random.nextInt(3)), next));
   }
 
-  private void sendWhileFailed(Runnable next) {
+  /** An event for the run's key that has reached the rival makes force necessary. */
+  private void sendToRival(List<HistoryEntry> history, Runnable next) {
+    if (!checker.holdsKey(history) || random.nextInt(4) == 0) {
+      next.run();
+      return;
+    }
+    sendToKey(
+        () ->
+            describeRival(
+                rival -> {
+                  if (checker.recordRivalEvents(rival)) {
+                    counters.merge("resets.redirected", 1L, Long::sum);
+                  }
+                  next.run();
+                }));
+  }
+
+  private void sendToKey(Runnable next) {
     var send =
         SendEvent.newBuilder()
             .setName(OrderHandler.NOTE.name())
             .setReferenceId("note-" + failureCount);
+    operator.submitCommand(
+        Keys.createSend(order.getKey(), send, true),
+        _ -> {
+          // The key's last holder, the failed run, may have refused it first.
+          checker.recordRefusal(scheduler.getNowNanos());
+          next.run();
+        });
+  }
+
+  private void describeRival(Consumer<RunDescription> onResult) {
+    operator.submitQuery(
+        Query.newBuilder()
+            .setRunId(getRivalId())
+            .setDescribe(DescribeRun.getDefaultInstance())
+            .build(),
+        result -> onResult.accept(result.getRun()));
+  }
+
+  private void sendWhileFailed(Runnable next) {
     boolean holdsKey =
         order.actions.lastIndexOf(Order.Action.CLAIM)
             > order.actions.lastIndexOf(Order.Action.RELEASE);
     if (holdsKey && !order.parks) {
-      operator.submitCommand(Keys.createSend(order.getKey(), send, true), _ -> next.run());
+      sendToKey(next);
     } else if (!order.parks) {
       // The failed run refuses it, and must not accept a delayed attempt after its reset.
       submitScan(_ -> next.run());
@@ -268,6 +304,7 @@ final class OrderRepair {
       checker.recordRepair(history);
     }
     ResetRun request = reset.setRequestToken(random.nextLong() | 1).build();
+    long requestNanos = scheduler.getNowNanos();
     operator.submitCommand(
         createCommand().setReset(request).build(),
         result -> {
@@ -277,7 +314,11 @@ final class OrderRepair {
             endRival(() -> checkReset(request, result.getResetPosition(), history));
           } else {
             counters.merge("resets.refused", 1L, Long::sum);
-            handleRefusal(reset, result.getMessage(), history);
+            describeRival(
+                rival -> {
+                  checker.checkRefusal(result.getMessage(), rival, requestNanos);
+                  handleRefusal(reset, result.getMessage(), history);
+                });
           }
         });
   }

@@ -42,7 +42,7 @@ import java.util.stream.Stream;
 public final class Operator {
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final Scheduler scheduler;
