@@ -47,7 +47,7 @@ class ScenarioTest {
 
   @Test
   void backupJournalKeepsEntriesThatASlowDiskAppliesLate() {
-    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.BACKED_UP_MOVES, 70, null));
+    runSeeds(_ -> Scenario.BACKED_UP_SLOW_DISKS, 10);
   }
 
   @Test
@@ -58,8 +58,7 @@ class ScenarioTest {
 
   @Test
   void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
-    assertThatNoException()
-        .isThrownBy(() -> Simulation.run(Scenario.FORMAT_SWEEP, 12_003_796, null));
+    runSeeds(_ -> Scenario.SWEEP_AFTER_POWER_LOSS, 4);
   }
 
   @Test

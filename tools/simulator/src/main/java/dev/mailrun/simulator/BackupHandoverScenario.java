@@ -5,6 +5,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
+import dev.mailrun.server.backup.BackupName;
 import dev.mailrun.server.backup.BackupSettings;
 import dev.mailrun.server.backup.StoredBackup;
 import dev.mailrun.simulator.backup.BackupChecker;
@@ -14,6 +15,7 @@ import dev.mailrun.simulator.cluster.NodeBackups;
 import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -65,13 +67,62 @@ final class BackupHandoverScenario {
     new BackupHandoverScenario(simulation).runPhases();
   }
 
-  private void runPhases() {
+  /** A coordinator lists the manifests without the last two. It must publish no earlier backup. */
+  static void runWithStaleListing(Simulation simulation) {
+    var scenario = new BackupHandoverScenario(simulation);
+    scenario.enableBackups();
+    scenario.waitForBackup();
+    scenario.waitForBackup();
+    simulation.scheduler.runFor(SETTINGS.interval().dividedBy(2));
+    scenario.store.addWriteListener(
+        name -> {
+          if (name.endsWith("/marker")) {
+            simulation.scenarioCounters.merge("backups.attempts", 1L, Long::sum);
+          }
+        });
+    int earlierCount = scenario.checker.listRestorable().size();
+    scenario.store.omitNewestManifestsOnce(2);
+    scenario.waitForBackup();
+    List<BackupName> names = scenario.checker.listRestorable();
+    if (names.stream().map(BackupName::getSequence).distinct().count() < names.size()) {
+      throw new Violation("backup", "a stale listing has repeated a sequence number in " + names);
+    }
+    if (simulation.scenarioCounters.get("backups.attempts") <= names.size() - earlierCount) {
+      throw new Violation("backup", "no attempt was refused, so no listing was stale");
+    }
+  }
+
+  /** Entries are applied long after their stamps. Each backup must still continue its parent. */
+  static void runWithSlowDisks(Simulation simulation) {
+    var scenario = new BackupHandoverScenario(simulation);
+    scenario.enableBackups();
+    scenario.planWorkloads();
+    for (int count = 0; count < 3; count++) {
+      List<SimulatedNode> nodes = simulation.cluster.getNodes();
+      nodes.forEach(node -> node.setSlowDiskLatency(Latency.ofMillis(5, 2_000)));
+      simulation.scheduler.runFor(SETTINGS.interval().multipliedBy(4));
+      nodes.forEach(node -> node.setSlowDiskLatency(null));
+      scenario.waitForBackup();
+    }
+    simulation.heal();
+    scenario.waitForBackup();
+  }
+
+  private void enableBackups() {
     simulation.cluster.enableBackups(new NodeBackups(SETTINGS, store, this::recordSnapshot));
     simulation.allowFailoverDelay();
     waitForBackup();
+  }
+
+  private void planWorkloads() {
     Workloads workloads = simulation.createWorkloads();
     workloads.planMixed(6);
     workloads.planFamilies(6);
+  }
+
+  private void runPhases() {
+    enableBackups();
+    planWorkloads();
     long startMillis = simulation.scheduler.getNowMillis();
     for (long count = HANDOVER_PERIOD.dividedBy(HANDOVER_INTERVAL); count > 0; count--) {
       transferRandomLeadership();

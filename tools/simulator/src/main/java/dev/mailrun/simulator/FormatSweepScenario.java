@@ -96,6 +96,15 @@ final class FormatSweepScenario {
   }
 
   static void run(Simulation simulation, int sourceVersion) {
+    run(simulation, sourceVersion, () -> simulation.scheduler.runFor(FAULT_PERIOD));
+  }
+
+  /** All nodes lose power right after the restore, and start as the wait for the sweep begins. */
+  static void runWithPowerLoss(Simulation simulation) {
+    run(simulation, 1, () -> simulation.cluster.getNodes().forEach(SimulatedNode::losePower));
+  }
+
+  private static void run(Simulation simulation, int sourceVersion, Runnable afterRestore) {
     var scenario = new FormatSweepScenario(simulation, sourceVersion);
     for (int index = 0; index < RUN_COUNT; index++) {
       scenario.createSourceRun("long-" + index);
@@ -109,7 +118,7 @@ final class FormatSweepScenario {
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
     simulation.faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
     operator.restoreRows(scenario.readSourceRows(), sourceVersion);
-    simulation.scheduler.runFor(FAULT_PERIOD);
+    afterRestore.run();
     simulation.heal();
     // isSwept skips a node that is still starting, because it has no map yet.
     simulation.waitUntilReplicasConverge();

@@ -95,6 +95,9 @@ enum Scenario {
   BACKED_UP_ARCHIVE(
       ContinuousBackupScenario.wrap(ArchiveScenario::run), ArchiveScenario::drawShape),
   BACKED_UP_HANDOVERS(BackupHandoverScenario::run, BackupHandoverScenario::drawShape),
+  BACKED_UP_STALE_LISTING(
+      BackupHandoverScenario::runWithStaleListing, BackupHandoverScenario::drawShape),
+  BACKED_UP_SLOW_DISKS(BackupHandoverScenario::runWithSlowDisks, BackupHandoverScenario::drawShape),
   BACKED_UP_GAPS(ContinuousBackupScenario.wrapDataLoss(RandomScenarios::runMixed)),
   BACKED_UP_RECOVERY(
       ContinuousBackupScenario.wrapDataLoss(LostMajorityScenario::run), ClusterShape::drawMedium),
@@ -108,6 +111,7 @@ enum Scenario {
   RESTORED_BUILD_LOSS(RestoredVersionScenario::runWithBuildLoss),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
   FORMAT_SWEEP(simulation -> FormatSweepScenario.run(simulation, 1)),
+  SWEEP_AFTER_POWER_LOSS(FormatSweepScenario::runWithPowerLoss),
   VERSION_2_RESTORE(simulation -> FormatSweepScenario.run(simulation, 2)),
   BLOCKED_LOG(BlockedLogScenario::run, BlockedLogScenario::drawShape),
   SLOW_READS(ImpairedNodeScenarios::slowReads, ImpairedNodeScenarios::drawShape),
@@ -164,6 +168,7 @@ enum Scenario {
                   .filter(
                       scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)
                   .filter(scenario -> scenario != PREFIXES && scenario != RESTORED_BUILD_LOSS)
+                  .filter(scenario -> scenario != SWEEP_AFTER_POWER_LOSS)
                   .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
           .toList();
 

@@ -17,6 +17,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private Runnable deletionListener = () -> {};
   private double failureProbability;
   private long chunkReadCount;
+  private int omittedManifestCount;
 
   public SimulatedObjectStore(SplittableRandom random) {
     this(new TreeMap<>(), random);
@@ -39,6 +40,11 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   public void setFailureProbability(double probability) {
     failureProbability = probability;
+  }
+
+  /** Makes the next listing of a cluster's manifests lack the newest {@code count}. */
+  public void omitNewestManifestsOnce(int count) {
+    omittedManifestCount = count;
   }
 
   public long getChunkReadCount() {
@@ -76,10 +82,16 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public List<String> listObjects(String directory, int maxCount) throws IOException {
     drawFailure();
-    return objects.tailMap(directory + "/").keySet().stream()
-        .takeWhile(name -> name.startsWith(directory + "/"))
-        .limit(maxCount)
-        .toList();
+    List<String> names =
+        objects.tailMap(directory + "/").keySet().stream()
+            .takeWhile(name -> name.startsWith(directory + "/"))
+            .limit(maxCount)
+            .toList();
+    if (directory.startsWith("manifests/")) {
+      names = names.subList(0, names.size() - omittedManifestCount);
+      omittedManifestCount = 0;
+    }
+    return names;
   }
 
   @Override
