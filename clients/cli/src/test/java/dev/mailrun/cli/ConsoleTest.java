@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.cli.client.ApiClient;
 import dev.mailrun.engine.command.Permission;
@@ -18,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,16 @@ final class ConsoleTest {
             .sslContext(ApiClient.createTlsContext(credentials.getCaFile()))
             .build();
     http = new TestHttp(client, cluster.getLayout().getHttpUrl(0), readToken("admin"));
+  }
+
+  /** The view of dead letters lists those of all runs, also of earlier tests. */
+  @BeforeEach
+  void acknowledgeDeadLetters() throws Exception {
+    for (JsonNode letter : http.readAllPages("/v1/dead-letters", "deadLetters")) {
+      String runId = TestHttp.encode(letter.path("runId").asText());
+      String target = "/v1/dead-letters/" + runId + "/" + letter.path("sequence") + "/acknowledge";
+      assertThat(http.post(target, "").status()).isEqualTo(200);
+    }
   }
 
   @AfterEach

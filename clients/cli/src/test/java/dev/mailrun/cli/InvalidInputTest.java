@@ -43,7 +43,8 @@ class InvalidInputTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(directory, 1, 0);
+    // With the default timeout, the speed of the machine would decide whether a request gets 503.
+    cluster = TestCluster.start(directory, 1, 0, "--http-request-timeout=60s");
     otherClient = MailrunClient.builder(ConnectionOptions.of(cluster.getClientAddresses())).build();
   }
 

@@ -82,9 +82,16 @@ export async function createClusterView({signal, reload}) {
       }
     }, REFRESH_INTERVAL_MS);
     try {
+      const status = requestJson(['v1', 'cluster'], {timeoutMs: STATUS_TIMEOUT_MS});
       const [cluster, metrics] = await Promise.all([
-        requestJson(['v1', 'cluster'], {timeoutMs: STATUS_TIMEOUT_MS}),
-        scrapeMetrics(),
+        status,
+        scrapeMetrics().catch(async (error) => {
+          // If both are denied, the denial of the status names the cause.
+          if (error.code === 'permission_denied') {
+            await status;
+          }
+          throw error;
+        }),
       ]);
       if (previous) {
         addSample(cluster, previous.metrics, metrics);
