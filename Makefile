@@ -30,7 +30,7 @@ dist: build
 
 # The inner loop: formatting, compilation and the tests that need no cluster, browser or simulator.
 check:
-	$(MAVEN) -Dquick -DforkCount=0.25C -pl '!tools/simulator-tests,!clients/sidecar,!clients/cli' spotless:check test
+	$(MAVEN) -Dquick -DforkCount=0.25C -pl '!tools/simulator-tests,!tools/python-tests,!clients/cli' spotless:check test
 
 # Without "clean", classes of a quick build would count as up to date and escape the linters.
 test:

@@ -37,6 +37,7 @@
     <module>tools/bench</module>
     <module>tools/simulator</module>
     <module>tools/simulator-tests</module>
+    <module>tools/python-tests</module>
     <module>tools/verification</module>
     <module>clients/cli</module>
   </modules>

@@ -1,6 +1,6 @@
 """Tests with `cluster` or `client` use the node of MAILRUN_URL, and the sidecar of MAILRUN_HOME.
 
-PythonPackageTest in clients/sidecar provides both.
+PythonPackageTest in tools/python-tests provides both.
 """
 
 import os
