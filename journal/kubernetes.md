@@ -54,12 +54,30 @@ Either way the cost is a pause of some partitions, never data.
 The launcher passed `-cp lib/*`, which the JVM expands in directory order. After `cp -a` of `lib/` to a tmpfs at the same path, the JVM refused the cache: "The name of
 app classpath [1] does not match". Every host that unpacks an image can have another order. The launcher now sorts the jars.
 
-## A run against a control plane
+## `ProcSubset=pid`, a second time
 
-One run, outside `make test`, used etcd and the API server, controller manager and scheduler of Kubernetes 1.34.3 with the feature gate, and Helm 4.2. The
+An earlier fix tolerated the hidden boot ID, with a unit test. The reproduction still failed: the reading of volume IDs calls `Files.getFileStore`,
+which needs `/proc/mounts`. `MountEntry` reads `/proc/self/mounts` instead. No test in `make test` mounts `/proc` that way, since that needs root.
+
+## Runs against a control plane
+
+Two runs, outside `make test`, used etcd and the API server, controller manager and scheduler of Kubernetes 1.34.3 with the feature gate, and Helm 4.2. The
 namespace enforced `restricted`. Seven Nodes in three zones had zonal volumes. A script stood in for the kubelet: each pod's unchanged command ran as user 10001
 with a read-only root, in its own mount and network namespaces, with a new IP address and boot ID. `/opt/mailrun` came from the Dockerfile's first `RUN`, executed by a
 shell (126 s). Everything shared three cores. One sender posted about eight events a second through a gateway, and retried errors.
+
+| Step | Run 1 | Run 2 |
+|---|---|---|
+| Rolling update by `helm upgrade`, mostly `minReadySeconds` | 108 s; 871 sends, no error, at most 0.25 s | 138 s; 988 sends, no error, at most 0.27 s |
+| A pod is replaced while another is down, until ready | 6.5 s | 9.0 s |
+| All nodes are replaced, until ready | 9.5 s | 10.5 s |
+| Growth to four nodes, and back | 206 sends, no error | 261 sends, no error |
+| A volume is emptied, until ready | Not run | 9.0 s, no error |
+| All pods are replaced, and one stays away | Not run | Waited, and served after `confirm-disk` |
+| Stored against acknowledged events | Not compared: the script had a wrong parameter | 1,565 of 1,565, each once |
+
+Both runs refused an upgrade beside an unready pod, and the scale-down of a member. The first also showed that a second eviction gets 429. No node reported an
+unusable AOT cache. A reboot of a host, a restored volume and the loss of a zone were not run.
 
 A wrong guess in the test: it read the hosts from `cluster status` as soon as all pods were ready, and got those of earlier pods. A controller records a new
 host only after its own warm-up, so the test waits for that.
