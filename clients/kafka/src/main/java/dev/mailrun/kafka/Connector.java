@@ -85,6 +85,7 @@ final class Connector implements ConsumerRebalanceListener {
     consumer.subscribe(topics, this);
     while (!isStopped.getAsBoolean()) {
       try {
+        waitWhileSaturated();
         checkPartitions();
         ConsumerRecords<byte[], byte[]> records =
             consumer.poll(hasPausedPartition ? CHECK_INTERVAL : IDLE_POLL_TIMEOUT);
@@ -103,6 +104,14 @@ final class Connector implements ConsumerRebalanceListener {
         components.health().recordFailure(Health.Activity.READING, e.toString());
         Thread.sleep(FAILURE_DELAY);
       }
+    }
+  }
+
+  /** The wait is limited, because commits and rebalances need polls. */
+  private void waitWhileSaturated() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + IDLE_POLL_TIMEOUT.toNanos();
+    while (components.forwarder().isSaturated() && deadlineNanos - System.nanoTime() > 0) {
+      Thread.sleep(1);
     }
   }
 

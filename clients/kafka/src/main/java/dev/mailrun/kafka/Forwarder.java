@@ -45,6 +45,12 @@ final class Forwarder {
   /** A send counts once more in its window for each multiple of this size. */
   private static final int BYTES_PER_SEND = 4 << 10;
 
+  /** A window is stalled unless a send that began this recently has a definite answer. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final int MAX_READ_AHEAD_COUNT = 3 * MAX_IN_FLIGHT_COUNT;
+
+  private static final long SATURATION_CHECK_NANOS = MILLISECONDS.toNanos(2);
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(5);
 
@@ -79,6 +85,9 @@ final class Forwarder {
     final ArrayDeque<PendingRecord> records = new ArrayDeque<>(1);
     int failureCount;
 
+    /** It is null while the queue waits for a timer or a commit. */
+    @Nullable Window window;
+
     /** When the target was first found missing or full, since it last stored an event. */
     @Nullable Long waitStartNanos;
 
@@ -105,6 +114,15 @@ final class Forwarder {
   private static final class Window {
     final ArrayDeque<TargetQueue> readyQueues = new ArrayDeque<>();
     int inFlightCount;
+
+    /** The records of the queues that are ready or have a batch in flight. */
+    int recordCount;
+
+    long stallNanos;
+
+    Window(long nowNanos) {
+      stallNanos = nowNanos;
+    }
   }
 
   private final EventLoop loop;
@@ -116,6 +134,7 @@ final class Forwarder {
   private final Map<Backlog, SourcePartition> sources = new HashMap<>();
   private final Map<Integer, Window> windows = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom();
+  private volatile boolean isSaturated;
 
   Forwarder(
       EventLoop loop,
@@ -157,8 +176,34 @@ final class Forwarder {
         newQueues.add(queue);
       }
       queue.records.add(record);
+      if (queue.window != null) {
+        queue.window.recordCount++;
+      }
     }
     newQueues.forEach(this::resumeQueue);
+    if (!isSaturated) {
+      updateSaturation();
+    }
+  }
+
+  /**
+   * Returns whether enough records are queued for the windows that are not stalled. Further ones
+   * would only age in the heap, where the collector copies them. Any thread may call it.
+   */
+  boolean isSaturated() {
+    return isSaturated;
+  }
+
+  private void updateSaturation() {
+    long nowNanos = loop.getNanoTime();
+    int recordCount = 0;
+    for (Window window : windows.values()) {
+      recordCount += window.stallNanos - nowNanos > 0 ? window.recordCount : 0;
+    }
+    isSaturated = recordCount > MAX_READ_AHEAD_COUNT;
+    if (isSaturated) {
+      loop.schedule(SATURATION_CHECK_NANOS, this::updateSaturation);
+    }
   }
 
   /** Notes that the group has committed {@code offset} for the partition of {@code backlog}. */
@@ -175,7 +220,12 @@ final class Forwarder {
   /** Frees the records of a revoked {@code backlog}. */
   void removeBacklog(Backlog backlog) {
     sources.remove(backlog);
-    windows.values().forEach(w -> w.readyQueues.removeIf(q -> q.source.backlog.isRevoked()));
+    for (Window window : windows.values()) {
+      for (TargetQueue queue : window.readyQueues) {
+        window.recordCount -= queue.source.backlog == backlog ? queue.records.size() : 0;
+      }
+      window.readyQueues.removeIf(queue -> queue.source.backlog == backlog);
+    }
   }
 
   private void resumeQueue(TargetQueue queue) {
@@ -184,7 +234,10 @@ final class Forwarder {
       return;
     }
     Window window =
-        windows.computeIfAbsent(cluster.getPartitionIndex(queue.runId), _ -> new Window());
+        windows.computeIfAbsent(
+            cluster.getPartitionIndex(queue.runId), _ -> new Window(loop.getNanoTime()));
+    queue.window = window;
+    window.recordCount += queue.records.size();
     window.readyQueues.add(queue);
     fillWindow(window);
   }
@@ -214,11 +267,17 @@ final class Forwarder {
       }
     }
     int batchWeight = weight;
+    long startNanos = loop.getNanoTime();
     window.inFlightCount += batchWeight;
     cluster.submitSends(
         sends,
         results -> {
           window.inFlightCount -= batchWeight;
+          window.recordCount -= queue.records.size();
+          queue.window = null;
+          if (!isRepeated(results.getFirst())) {
+            window.stallNanos = startNanos + STALL_NANOS;
+          }
           handleResults(queue, results, queuedCount);
           fillWindow(window);
         });

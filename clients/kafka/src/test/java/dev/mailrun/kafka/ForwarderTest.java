@@ -52,7 +52,7 @@ class ForwarderTest {
   private Function<Command, ResultCode> responder = _ -> RESULT_CODE_ACCEPTED;
   private int unansweredCount;
 
-  /** Has two partitions, of which the one with the runs named "down..." never answers. */
+  /** The partition with the runs named "down..." never answers. */
   private final class ModelCluster implements Forwarder.Cluster {
     @Override
     public void submitSends(List<Command> sends, Consumer<List<CommandResult>> callback) {
@@ -181,6 +181,26 @@ class ForwarderTest {
     assertThat(unansweredCount).isEqualTo(Forwarder.MAX_IN_FLIGHT_COUNT / 2);
     assertThat(instance.backlog.getSizeBytes()).isEqualTo(blockedBytes);
     assertThat(instance.getCompletedOffset()).isZero();
+  }
+
+  @Test
+  void isSaturatedOnlyWhileItsQueuedRecordsMakeProgress() {
+    var instance = new Instance();
+    int recordCount = 4 * Forwarder.MAX_IN_FLIGHT_COUNT;
+    instance.readRecords(IntStream.range(0, recordCount).mapToObj(i -> "run-" + i).toList());
+    advanceMillis(1);
+    instance.readRecords(List.of("run"));
+    assertThat(instance.forwarder.isSaturated()).isTrue();
+    advanceMillis(200);
+    assertThat(instance.forwarder.isSaturated()).isFalse();
+
+    instance.readRecords(IntStream.range(0, recordCount).mapToObj(i -> "run-" + i).toList());
+    assertThat(instance.forwarder.isSaturated()).isTrue();
+
+    responder = _ -> RESULT_CODE_RUN_NOT_FOUND;
+    advanceMillis(600);
+    instance.readRecords(List.of("run"));
+    assertThat(instance.forwarder.isSaturated()).isFalse();
   }
 
   @Test
