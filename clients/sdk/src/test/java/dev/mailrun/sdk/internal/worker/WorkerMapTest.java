@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,13 +38,7 @@ class WorkerMapTest {
   @CsvSource({"1, 1", "3, 9"})
   void adoptsADivergedMapOnlyFromMostSeeds(int divergedSeedCount, long expectedVersion) {
     SEEDS.forEach(address -> mapsByAddress.put(address, createMap(1, 7)));
-    new WorkerCore(
-            loop,
-            new MapServers(),
-            HandlerEnvironment.createInline(loop::getNanoTime, new Random(1)),
-            WorkerSettings.of(SEEDS, "worker", "build"),
-            List.of(WorkflowDefinition.of("test", Integer.class, (context, input) -> input)))
-        .start(() -> {});
+    createWorker().start(() -> {});
     loop.advance(SECONDS.toNanos(5));
 
     SEEDS
@@ -52,6 +47,31 @@ class WorkerMapTest {
     loop.advance(SECONDS.toNanos(30));
 
     assertThat(workerMapVersion).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void isAttachedOnlyWhileANodeAnswers() {
+    WorkerCore worker = createWorker();
+    worker.start(() -> {});
+
+    for (int round = 0; round < 2; round++) {
+      mapsByAddress.clear();
+      loop.advance(SECONDS.toNanos(10));
+      assertThat(worker.isAttached()).isFalse();
+
+      mapsByAddress.put(SEEDS.getFirst(), createMap(1, 7));
+      loop.advance(SECONDS.toNanos(30));
+      assertThat(worker.isAttached()).isTrue();
+    }
+  }
+
+  private WorkerCore createWorker() {
+    return new WorkerCore(
+        loop,
+        new MapServers(),
+        HandlerEnvironment.createInline(loop::getNanoTime, new Random(1)),
+        WorkerSettings.of(SEEDS, "worker", "build"),
+        List.of(WorkflowDefinition.of("test", Integer.class, (context, input) -> input)));
   }
 
   private static ClusterMap createMap(long version, long growthToken) {
@@ -69,7 +89,9 @@ class WorkerMapTest {
       return new ManualConnection(loop, handler) {
         @Override
         public void send(MessageLite frame) {
-          deliver(answerFrame((ClientFrame) frame, mapsByAddress.get(address)), 1_000_000);
+          if (mapsByAddress.containsKey(address)) {
+            deliver(answerFrame((ClientFrame) frame, mapsByAddress.get(address)), 1_000_000);
+          }
         }
       };
     }
