@@ -39,11 +39,9 @@ final class StarterIT {
   static void createLocalRepository() throws IOException {
     Path userRepository = Path.of(System.getProperty("localRepository"));
     Path groupDirectory = Files.createDirectories(getRepository().resolve("dev/mailrun"));
-    try (Stream<Path> entries = Files.list(userRepository)) {
-      for (Path entry : entries.filter(path -> !path.endsWith("dev")).toList()) {
-        links.add(Files.createSymbolicLink(getRepository().resolve(entry.getFileName()), entry));
-      }
-    }
+    linkMissingEntries(userRepository, getRepository());
+    linkMissingEntries(
+        Files.createDirectories(userRepository.resolve("dev")), getRepository().resolve("dev"));
     for (String module : PUBLISHED_MODULES) {
       String artifactId = "mailrun-" + module;
       Path source = Path.of("../../clients", module, "target/published");
@@ -51,6 +49,17 @@ final class StarterIT {
       String baseName = artifactId + "-" + VERSION;
       Files.copy(source.resolve(artifactId + ".jar"), target.resolve(baseName + ".jar"));
       Files.copy(source.resolve("pom.xml"), target.resolve(baseName + ".pom"));
+    }
+  }
+
+  private static void linkMissingEntries(Path source, Path target) throws IOException {
+    try (Stream<Path> entries = Files.list(source)) {
+      for (Path entry : entries.toList()) {
+        Path link = target.resolve(entry.getFileName());
+        if (!Files.exists(link)) {
+          links.add(Files.createSymbolicLink(link, entry));
+        }
+      }
     }
   }
 
