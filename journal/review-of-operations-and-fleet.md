@@ -26,6 +26,19 @@ Both were reproduced, and 6147d15f fixes both.
 | `ReplyScenario` | The reply has the request's header in place of its payload. | Put both into the reply. |
 | `WorkerFaults` | The cut of a zone excuses every repeated step for its 20 s and the recovery. | Excuse only runs that the zone led. |
 
+All but the rows of limits and of `resets` were restored afterwards:
+
+| Check | Now | Evidence that it can fail |
+|---|---|---|
+| `ZONE_RETURN` with `--regions` | 150 ms. Only the SDK's sends were ever measured. | A trace with 151 ms fails. |
+| `WorkerFaults` | The fault log lists the slots that the zone led. | A trace that repeats a step of another slot fails. |
+| `OrderRepair` | Each of the three refusals needs its cause. An event that reached the rival requires force. | 64 seeds had 12, 23 and 16 cases of a key in use, a send in doubt and a redirection. Without the key's refusal, 1 of 32 seeds fails, because other reasons often require force too. |
+| `ReplyScenario`, the default rotation | As proposed. | |
+| Seed 70 of `backed-up-moves` | It passed with trimming by time. `backed-up-slow-disks` replaces it. | 8 of 12 seeds fail with that trimming. |
+| Seed 316 of `backed-up-handovers` | It stays, and `backed-up-stale-listing` scripts its fault. | The seed and 12 of 12 of the script fail without the refusal. |
+| Seed 4,023,268 of `race`, and 9,100,236 of `damaged-majority-with-faults` | Both passed with their fixes disabled, and are removed. | `WrongClocksTest` and `LostMajorityTest` script the faults, and failed then. |
+| Seed 12,003,796 of `format-sweep` | `sweep-after-power-loss` scripts its fault. | None: the bug was a false alarm of the check, and 12 seeds pass with the earlier check. |
+
 Two more were weaker, and are restored:
 
 | Check | What it missed | Now |

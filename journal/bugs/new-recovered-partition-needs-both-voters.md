@@ -16,8 +16,8 @@ The scenario is unchanged.
 **Cost.** The group stays on one voter until its second learner has caught up. With only two live nodes it still takes two voters, so that it acknowledges on two disks.
 If a third node is live but has no space, it stays on one voter and a learner.
 
-**Tests.** `LostMajorityTest.recoveredPartitionNeverHasTwoVoters` sees two voters without the fix. `SimulationTest.recoveredPartitionServesAfterItsSecondVoterFails` passes, but
-other changes have shifted its seed, which now passes without the fix too.
+**Tests.** `LostMajorityTest.recoveredPartitionNeverHasTwoVoters` sees two voters without the fix. Other changes have shifted
+the seed, which passes without the fix too, so no test runs it.
 
 **The scenario's operator stopped too early** in seed 198. A group whose two followers had lost data still had its leader, which stepped down afterwards, and nobody recovered it.
 The operator now continues while a leader has a suspect majority.

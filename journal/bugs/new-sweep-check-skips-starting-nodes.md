@@ -21,4 +21,4 @@ stored the run with the timer. The check of the group is unchanged.
 
 ## Test
 
-`SimulationTest.sweepConvertsTimersAfterAPowerLossOfAllNodes` runs that seed.
+`ScenarioTest.sweepConvertsTimersAfterAPowerLossOfAllNodes` scripts that fault. Like the seed, it now passes with the earlier check too.

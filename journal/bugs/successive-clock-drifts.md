@@ -18,6 +18,6 @@ They are the intersection of all agreements, so slow replies do not end a quaran
 A peer's confirmation already ends those.
 
 **Test.** `WrongClocksTest.errorOfACorrectedWallClockDoesNotJoinALaterErrorOfAnother` and `slowDriftOf…` failed without the fix
-for each fast clock, with errors of up to 400 ms. The seed passes at c182902c with the fix, and `SimulationTest` still runs it.
+for each fast clock, with errors of up to 400 ms. The seed passes at c182902c with the fix. Later it passed without the fix too, and no test runs it.
 
 **Cost.** None measured.

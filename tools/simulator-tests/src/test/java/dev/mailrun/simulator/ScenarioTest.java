@@ -41,11 +41,6 @@ class ScenarioTest {
   }
 
   @Test
-  void successiveDriftsOfTwoWallClocksLeaveClusterTimeBehindTrueTime() {
-    assertThatNoException().isThrownBy(() -> Simulation.run(Scenario.RACE, 4_023_268, null));
-  }
-
-  @Test
   void backupJournalKeepsEntriesThatASlowDiskAppliesLate() {
     runSeeds(_ -> Scenario.BACKED_UP_SLOW_DISKS, 10);
   }
@@ -81,11 +76,5 @@ class ScenarioTest {
 
     assertThat(LongStream.range(-7, Scenario.values().length - 7).mapToObj(command::getScenario))
         .containsExactlyInAnyOrder(Scenario.values());
-  }
-
-  @Test
-  void recoveredPartitionServesAfterItsSecondVoterFails() {
-    assertThatNoException()
-        .isThrownBy(() -> Simulation.run(Scenario.DAMAGED_MAJORITY_WITH_FAULTS, 9_100_236, null));
   }
 }
