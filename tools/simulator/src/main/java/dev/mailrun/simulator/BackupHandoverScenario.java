@@ -87,7 +87,8 @@ final class BackupHandoverScenario {
     if (names.stream().map(BackupName::getSequence).distinct().count() < names.size()) {
       throw new Violation("backup", "a stale listing has repeated a sequence number in " + names);
     }
-    if (simulation.scenarioCounters.get("backups.attempts") <= names.size() - earlierCount) {
+    if (simulation.scenarioCounters.getOrDefault("backups.attempts", 0L)
+        <= names.size() - earlierCount) {
       throw new Violation("backup", "no attempt was refused, so no listing was stale");
     }
   }
