@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * so the node loop then does all their work. See journal/several-loops.md.
  */
 final class NodeLoops implements AutoCloseable {
+  /** An I/O loop costs more CPU than it saves the node loop, so it needs a spare core. */
   private static final int CORES_PER_IO_LOOP = 4;
 
   /** HTTP and TLS take about half of a node's CPU for a webhook. */
@@ -50,9 +51,7 @@ final class NodeLoops implements AutoCloseable {
   }
 
   private static int countIoLoops(int coreCount) {
-    return coreCount == 1
-        ? 0
-        : Math.min(Math.ceilDiv(coreCount, CORES_PER_IO_LOOP), NettyNetwork.getMaxNetworkCount());
+    return Math.min(coreCount / CORES_PER_IO_LOOP, NettyNetwork.getMaxNetworkCount());
   }
 
   NettyEventLoop getNodeLoop() {

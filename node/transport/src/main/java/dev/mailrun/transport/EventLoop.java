@@ -21,8 +21,8 @@ public interface EventLoop extends Executor {
    */
   default void setPollIntervalNanos(long intervalNanos) {}
 
-  /** Returns whether {@link #tryRunJobs} can ever succeed. */
-  default boolean hasJobThreads() {
+  /** Returns whether to offer jobs to {@link #tryRunJobs} now. */
+  default boolean needsJobThreads() {
     return false;
   }
 

@@ -94,7 +94,7 @@ final class ApplyScheduler {
    */
   private long applyInJobs(Set<Applier> round) {
     EventLoop loop = context.environment.loop();
-    if (!loop.hasJobThreads()) {
+    if (!loop.needsJobThreads()) {
       return 0;
     }
     Map<Applier, Job> jobs = new LinkedHashMap<>();

@@ -174,7 +174,7 @@ public final class Partitions implements StateMachine.Factory {
     List<Leadership> polled = List.copyOf(leaderships);
     polled.forEach(Leadership::poll);
     scheduler.serveFlows();
-    if (context.loop().hasJobThreads()) {
+    if (context.loop().needsJobThreads()) {
       context
           .loop()
           .tryRunJobs(

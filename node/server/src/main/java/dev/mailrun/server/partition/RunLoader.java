@@ -204,7 +204,7 @@ final class RunLoader {
       completion.run();
       if (--openPartCount == 0) {
         currentBatch = null;
-        if (context.loop().hasJobThreads() && !batchEntries.isEmpty()) {
+        if (context.loop().needsJobThreads() && !batchEntries.isEmpty()) {
           context.loop().tryRunJobs(PinnedCommands.createReadJobs(batchEntries));
         }
         batchCallbacks.forEach(Runnable::run);

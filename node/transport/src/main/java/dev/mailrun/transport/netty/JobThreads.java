@@ -1,5 +1,8 @@
 package dev.mailrun.transport.netty;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.atomic.LongAdder;
 import dev.mailrun.transport.Job;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +22,12 @@ final class JobThreads implements AutoCloseable {
   /** It wakes the thread that was active last, whose caches are the warmest. */
   private final ForkJoinPool pool;
 
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final LongAdder offloadedNanos = new LongAdder();
+  private final SaturationDetector saturation =
+      new SaturationDetector(
+          System.nanoTime(), () -> threads.getCurrentThreadCpuTime() + offloadedNanos.sum());
+
   private long waitNanos;
 
   JobThreads(String threadName, int threadCount) {
@@ -33,6 +42,14 @@ final class JobThreads implements AutoCloseable {
             },
             null,
             /* asyncMode= */ false);
+  }
+
+  /**
+   * Returns whether the loop, which calls this, lacks the time to run all jobs itself. A job costs
+   * more on another core, whose caches lack its objects. See journal/send-cost.md.
+   */
+  boolean areNeeded() {
+    return saturation.isSaturated(System.nanoTime());
   }
 
   long getWaitNanos() {
@@ -50,7 +67,12 @@ final class JobThreads implements AutoCloseable {
     // Running a task does nothing if another thread has begun it.
     Runnable runUnclaimedTasks = () -> tasks.forEach(FutureTask::run);
     for (int count = Math.min(tasks.size() - 1, pool.getParallelism()); count > 0; count--) {
-      pool.execute(runUnclaimedTasks);
+      pool.execute(
+          () -> {
+            long startNanos = System.nanoTime();
+            runUnclaimedTasks.run();
+            offloadedNanos.add(System.nanoTime() - startNanos);
+          });
     }
     runUnclaimedTasks.run();
     long waitStartNanos = System.nanoTime();

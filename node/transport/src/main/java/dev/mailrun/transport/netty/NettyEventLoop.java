@@ -192,8 +192,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public boolean hasJobThreads() {
-    return jobThreads != null;
+  public boolean needsJobThreads() {
+    JobThreads threads = jobThreads;
+    return threads != null && threads.areNeeded();
   }
 
   @Override

@@ -163,7 +163,7 @@ public final class SimulatedProcess implements EventLoop, Network {
   }
 
   @Override
-  public boolean hasJobThreads() {
+  public boolean needsJobThreads() {
     return hasJobThreads;
   }
 
