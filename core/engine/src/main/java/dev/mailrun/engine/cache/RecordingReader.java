@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the values that an {@link ItemPrefetch} reads. A page needs consecutive events and history
- * entries, so after the first few it reads them in ranges, at a fraction of the cost of point
- * reads.
+ * entries, so after the first few of those it reads them in ranges, at a fraction of the cost of
+ * point reads.
  */
 final class RecordingReader implements KeyValueReader {
   private static final int POINT_READ_COUNT = 8;
@@ -36,6 +36,7 @@ final class RecordingReader implements KeyValueReader {
   private final KeyValueReader store;
   private final LongPredicate tryReserve;
   private final Map<ItemKey, byte @Nullable []> values = new HashMap<>();
+  private int numberedReadCount;
   private int rangeReadCount;
   private long loadedBytes;
 
@@ -55,7 +56,7 @@ final class RecordingReader implements KeyValueReader {
     if (!values.containsKey(itemKey)) {
       if (table == Table.OVERFLOW
           && RunItems.isNumbered(key)
-          && values.size() >= POINT_READ_COUNT
+          && ++numberedReadCount > POINT_READ_COUNT
           && rangeReadCount < MAX_RANGE_READ_COUNT) {
         readRange(table, key);
       } else {

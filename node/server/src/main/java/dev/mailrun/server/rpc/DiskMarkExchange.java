@@ -45,6 +45,7 @@ public final class DiskMarkExchange {
   private Map<Integer, SyncMark> unsignedMarks = Map.of();
   private List<DiskMark> marks = List.of();
   private final Map<Integer, Long> forkTokensByNodeId = new HashMap<>();
+  private @Nullable NodeSigner signer;
   private long indexedMapVersion;
   private long renewalCount;
   private long publishedRenewalCount;
@@ -113,7 +114,7 @@ public final class DiskMarkExchange {
                   .setGeneration(mark.getGeneration())
                   .setPosition(mark.getPosition());
           String statement = createStatement(next.build(), forkTokens);
-          signed.add(next.setSignature(createSigner().signStatement(statement)).build());
+          signed.add(next.setSignature(getSigner().signStatement(statement)).build());
         });
     return signed;
   }
@@ -124,8 +125,7 @@ public final class DiskMarkExchange {
     held.getMarksList().stream()
         .limit(DiskMarkTracker.MAX_MARKS_PER_NODE)
         .filter(mark -> mark.getNodeId() == member.getNodeId())
-        .filter(
-            m -> createSigner().isValidSignature(createStatement(m, forkTokens), m.getSignature()))
+        .filter(m -> getSigner().isValidSignature(createStatement(m, forkTokens), m.getSignature()))
         .map(
             mark ->
                 SyncMark.newBuilder()
@@ -162,8 +162,12 @@ public final class DiskMarkExchange {
     return forkTokensByNodeId;
   }
 
-  private NodeSigner createSigner() {
-    return new NodeSigner(getMap().getClusterId(), environment.networks().nodeToken());
+  private NodeSigner getSigner() {
+    String clusterId = getMap().getClusterId();
+    if (signer == null || !signer.getClusterId().equals(clusterId)) {
+      signer = new NodeSigner(clusterId, environment.networks().nodeToken());
+    }
+    return signer;
   }
 
   private ClusterMap getMap() {

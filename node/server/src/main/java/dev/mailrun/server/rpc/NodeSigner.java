@@ -10,29 +10,36 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Signs statements that clients carry between nodes. A signature is an HMAC under the token that
- * the nodes share, so no client can forge one, and another cluster does not accept it.
+ * the nodes share, so no client can forge one, and another cluster does not accept it. An instance
+ * is not thread-safe.
  */
-record NodeSigner(String clusterId, String nodeToken) {
+final class NodeSigner {
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
-  ByteString signStatement(String statement) {
+  private final String clusterId;
+  private final Mac mac;
+
+  NodeSigner(String clusterId, String nodeToken) {
+    this.clusterId = clusterId;
     // The cluster ID keeps the key from being empty in a cluster without credentials.
     String key = clusterId + " " + nodeToken;
     try {
-      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac = Mac.getInstance(MAC_ALGORITHM);
       mac.init(new SecretKeySpec(key.getBytes(UTF_8), MAC_ALGORITHM));
-      return ByteString.copyFrom(mac.doFinal(statement.getBytes(UTF_8)));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("The JDK lacks " + MAC_ALGORITHM, e);
     }
   }
 
-  boolean isValidSignature(String statement, ByteString signature) {
-    return MessageDigest.isEqual(signStatement(statement).toByteArray(), signature.toByteArray());
+  String getClusterId() {
+    return clusterId;
   }
 
-  @Override
-  public String toString() {
-    return "NodeSigner[" + clusterId + "]";
+  ByteString signStatement(String statement) {
+    return ByteString.copyFrom(mac.doFinal(statement.getBytes(UTF_8)));
+  }
+
+  boolean isValidSignature(String statement, ByteString signature) {
+    return MessageDigest.isEqual(signStatement(statement).toByteArray(), signature.toByteArray());
   }
 }

@@ -1,15 +1,15 @@
 package dev.mailrun.transport.netty;
 
+import dev.mailrun.transport.Job;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.concurrent.atomic.LongAdder;
-import dev.mailrun.transport.Job;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The threads that share a loop's {@link Job}s with it. The loop takes every job that no thread has
