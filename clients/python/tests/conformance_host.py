@@ -202,4 +202,4 @@ def log_attempt(step: StepContext, **fields: object) -> None:
 
 
 if __name__ == "__main__":
-    mailrun.Worker([conformance], build_id=f"build-{VERSION}").run()
+    mailrun.Worker([conformance], build_id=f"build-{VERSION}", max_cached_handlers=0).run()

@@ -102,6 +102,22 @@ def test_unreachable_node_is_a_retryable_refusal(refusing_url: str) -> None:
     assert (raised.value.code, raised.value.is_retryable) == ("unavailable", True)
 
 
+@pytest.mark.parametrize(
+    ("last", "expected"),
+    [
+        ((200, {"outcome": "duplicate", "replyState": "replied", "reply": 2}), ("replied", 2)),
+        (create_problem(404, "run_not_found"), ("pending", None)),
+    ],
+)
+def test_request_waits_again_after_a_failover(
+    server: ScriptedServer, last: tuple[int, object], expected: object
+) -> None:
+    server.answers = [(202, {"outcome": "accepted", "sequence": 1, "replyState": "pending"}), last]
+    reply = Client(server.url).request("r", EVENT, 1, int, timeout=90)
+    assert (reply.state, reply.value) == expected
+    assert reply.send.outcome == "accepted"
+
+
 def test_listing_follows_empty_pages(server: ScriptedServer) -> None:
     run = {"runId": "r", "workflow": "w", "status": "running", "startedAt": 0, "closedAt": None}
     server.answers = [

@@ -226,6 +226,18 @@ def test_replay_is_silent_and_shares_no_context_variable(
     assert caplog.messages == ["before sleep 0", "before sleep 1", "before sleep 2"]
 
 
+def test_sequential_steps_do_not_replay_each_other(client: Client, start_run: Runner) -> None:
+    executions = []
+
+    def run_steps(context: WorkflowContext) -> None:
+        executions.append(context)
+        for _ in range(50):
+            context.step("a", None, lambda _: None)
+
+    client.await_result(start_run(run_steps), None, timeout=TIMEOUT)
+    assert len(executions) < 5
+
+
 def test_cached_handler_keeps_its_thread(client: Client, start_run: Runner) -> None:
     def sum_payloads(context: WorkflowContext) -> int:
         return sum(context.wait_for(EventKey("n", int)).payload() for _ in range(100))
@@ -249,6 +261,28 @@ def test_step_that_holds_the_interpreter_lock_keeps_its_task(
     run_id = start_run(lambda context: context.step("block", None, block_interpreter))
     client.await_result(run_id, None, timeout=TIMEOUT)
     assert attempts == [1]
+
+
+def test_failure_of_the_library_is_not_recorded(
+    client: Client, start_run: Runner, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail_once(_: BaseException) -> None:
+        monkeypatch.undo()
+        raise RecursionError
+
+    def execute_attempt(step: StepContext) -> int:
+        if mailrun._session.format_failure is fail_once:
+            raise OSError
+        return step.attempt
+
+    def catch_errors(context: WorkflowContext) -> object:
+        try:
+            return context.step("a", int, execute_attempt)
+        except RecursionError:
+            return 0
+
+    monkeypatch.setattr("mailrun._session.format_failure", fail_once)
+    assert client.await_result(start_run(catch_errors), int, timeout=TIMEOUT) == 1
 
 
 def start_script(tmp_path: Path, source: str) -> subprocess.Popen[str]:

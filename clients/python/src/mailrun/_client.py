@@ -34,6 +34,7 @@ _MAX_NAME_BYTES = 512
 _MAX_PAYLOAD_BYTES = 1 << 20
 # A node that stops during a long poll is noticed only at its end.
 _RESULT_POLL_SECONDS = 10
+_REPLY_RETRY_DELAY_SECONDS = 0.1
 _PAGE_SIZE = 1000
 
 
@@ -299,8 +300,20 @@ class Client:
         wait_seconds = to_seconds(timeout)
         if not 0 <= wait_seconds <= MAX_WAIT_SECONDS:
             raise ValueError(f"timeout must be 0 to {MAX_WAIT_SECONDS} s, but is {wait_seconds}")
+        deadline = time.monotonic() + wait_seconds
         request = replace(send, wait_parameter="replyWaitMs", wait_seconds=wait_seconds)
         result, answer = self._send_event(request, run_id)
+        # A failover ends a node's wait early. An event that a key has queued gets no reply yet.
+        while answer["replyState"] == "pending" and result.sequence is not None:
+            wait_seconds = deadline - time.monotonic() - _REPLY_RETRY_DELAY_SECONDS
+            if wait_seconds <= 0:
+                break
+            time.sleep(_REPLY_RETRY_DELAY_SECONDS)
+            try:
+                answer = self._execute(replace(request, wait_seconds=wait_seconds))
+            except (RequestRefusedError, OutcomeUnknownError):
+                # The event is durable, and an exception would deny or doubt that.
+                break
         state = answer["replyState"]
         value = _decode_field(answer, "reply", reply_type) if state == "replied" else None
         return Reply(result, state, value)

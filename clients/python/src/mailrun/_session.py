@@ -8,6 +8,7 @@ import queue
 import select
 import subprocess
 import threading
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import IO, cast
 
@@ -68,12 +69,14 @@ class Channel:
                 threading.Event().wait()
             raise Suspension
         self._send_message(call)
-        while (message := self.inbox.get()) is not None:
-            if message["type"] in ("result", "error"):
-                return message
-            self.invoke_function(message)
-            if self.session.is_closed:
-                break
+        try:
+            while not self.session.is_closed and (message := self.inbox.get()) is not None:
+                if message["type"] in ("result", "error"):
+                    return message
+                self.invoke_function(message)
+        except BaseException:
+            # The sidecar would take the handler's next message for the missing outcome.
+            self.session.abandon_sidecar()
         raise Suspension
 
     def invoke_function(self, invocation: Message) -> None:
@@ -111,6 +114,7 @@ class Session:
         self._output = cast(IO[bytes], self.process.stdin)
         self._input_descriptor = self._input.fileno()
         self._write_lock = threading.Lock()
+        self._outbox: deque[bytes] = deque()
         self._run_handler = run_handler
         self._threads = threads
         self._channels: dict[int, Channel] = {}
@@ -121,11 +125,23 @@ class Session:
         frame = _ENCODER.encode(message).encode()
         if len(frame) > _MAX_SENT_FRAME_BYTES:
             raise FrameTooLargeError(f"the values have {len(frame)} bytes; one may have 1 MiB")
-        # The reader detects the end of the sidecar, which is no failure of the caller.
-        with self._write_lock, contextlib.suppress(OSError):
-            if not self._output.closed:
-                self._output.write(len(frame).to_bytes(4) + frame)
-                self._output.flush()
+        # Each channel has at most one frame here. The thread that has the lock writes them all,
+        # because threads that queue for it would each need the interpreter's lock again.
+        self._outbox.append(len(frame).to_bytes(4) + frame)
+        while self._outbox and self._write_lock.acquire(blocking=False):
+            try:
+                frames = [self._outbox.popleft() for _ in range(len(self._outbox))]
+                if not self.is_closed:
+                    self._output.write(b"".join(frames))
+                    self._output.flush()
+            except OSError:
+                # The reader detects the end of the sidecar, which is no failure of the caller.
+                pass
+            except BaseException:
+                self.abandon_sidecar()
+                raise
+            finally:
+                self._write_lock.release()
 
     def read_message(self) -> Message | None:
         """Returns None once the sidecar has exited."""
@@ -172,6 +188,12 @@ class Session:
             raise Suspension
         return function
 
+    def abandon_sidecar(self) -> None:
+        """Handles a failure of this library, so that no run records it. The worker restarts."""
+        self.is_closed = True
+        self.process.kill()
+        LOGGER.exception("Cannot answer the sidecar")
+
     def close(self) -> None:
         """Ends the sidecar and unwinds the handlers. Only the reading thread may call it."""
         self.is_closed = True
@@ -195,7 +217,6 @@ class Session:
             channel.invoke_function(invocation)
         except BaseException:
             # The sidecar would wait for an outcome forever, and keep the task.
-            self.process.kill()
-            LOGGER.exception("Cannot answer the sidecar")
+            self.abandon_sidecar()
         finally:
             del self._channels[invocation["channel"]]

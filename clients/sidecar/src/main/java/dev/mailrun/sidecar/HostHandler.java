@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * which the SDK then applies the same rules as to a Java handler.
  */
 final class HostHandler implements ContextCalls.HostFunctions {
+  /** An entry's round trip to the host takes about 70 µs, and its replay in Java 2 µs. */
+  private static final int REPLAY_COST_FACTOR = 32;
+
   private final HostConnection connection;
   private final WorkflowContext context;
   private final ReceivedValues receivedValues = new ReceivedValues();
@@ -40,6 +43,7 @@ final class HostHandler implements ContextCalls.HostFunctions {
   }
 
   EncodedValue runHandler(String workflow, EncodedValue input) {
+    ((ForeignContext) context).setReplayCostFactor(REPLAY_COST_FACTOR);
     ObjectNode invocation =
         Message.createNode("run")
             .put("workflow", workflow)

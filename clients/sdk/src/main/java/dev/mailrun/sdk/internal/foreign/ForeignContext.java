@@ -8,6 +8,12 @@ public interface ForeignContext {
    */
   void failTask(Throwable cause);
 
+  /**
+   * States how many times as long as in Java the replay of an entry takes. The worker then keeps
+   * the handler on its thread, instead of replaying it, after correspondingly fewer entries.
+   */
+  void setReplayCostFactor(int factor);
+
   /** Returns whether the handler replays or unwinds, so that its log must be silent. */
   boolean isLogMuted();
 }

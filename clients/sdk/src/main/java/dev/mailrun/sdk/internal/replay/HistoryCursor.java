@@ -57,6 +57,7 @@ final class HistoryCursor implements ScopedState {
   private boolean reachedStep;
   private boolean hasVersionDependentValue;
   private long replayCost;
+  private int replayCostFactor = 1;
   private SkippedRanges skippedRanges;
   private long passedBytes;
   private int scopeStartPosition = NO_SCOPE;
@@ -84,6 +85,10 @@ final class HistoryCursor implements ScopedState {
 
   int getPosition() {
     return position;
+  }
+
+  void setReplayCostFactor(int replayCostFactor) {
+    this.replayCostFactor = replayCostFactor;
   }
 
   Task getTask() {
@@ -201,7 +206,7 @@ final class HistoryCursor implements ScopedState {
   }
 
   private void countEntry(HistoryEntry entry) {
-    replayCost += estimateReplayCost(entry);
+    replayCost += replayCostFactor * estimateReplayCost(entry);
     reads.addEntry(entry, position, scopeStartPosition);
     headers.addWait(entry.getWait());
     position++;

@@ -350,6 +350,11 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
   }
 
   @Override
+  public void setReplayCostFactor(int factor) {
+    cursor.setReplayCostFactor(factor);
+  }
+
+  @Override
   public void failTask(Throwable cause) {
     if (gate.isHandlerActive()) {
       var unused = cursor.crash(cause);
