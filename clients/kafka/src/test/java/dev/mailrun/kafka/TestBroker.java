@@ -93,6 +93,9 @@ final class TestBroker implements AutoCloseable {
     admin.createTopics(List.of(topic)).all().get();
     TestProcess.waitUntil(
         "the broker knows " + name, () -> admin.listTopics().names().get().contains(name));
+    // This waits for each partition's leader. If that refused a producer's first batch and accepted
+    // the second, it would refuse every retry of the first as out of order.
+    var _ = readEndOffsets(name);
   }
 
   Producer<String, String> createProducer(Map<String, Object> properties) {
