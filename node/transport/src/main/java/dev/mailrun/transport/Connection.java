@@ -23,6 +23,11 @@ public interface Connection {
     return 0;
   }
 
+  /** Returns whether the connection's TLS handshake waits for others of this process. */
+  default boolean isHandshakeQueued() {
+    return false;
+  }
+
   /** Makes later connections to the same host name prefer another of its addresses. */
   default void avoidAddress() {}
 

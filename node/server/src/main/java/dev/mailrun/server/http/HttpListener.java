@@ -110,7 +110,7 @@ final class HttpListener implements Closeable {
   private Channel bind(InetSocketAddress address, @Nullable SslContext tls, int maxConnections)
       throws IOException {
     NettyEventLoop firstLoop = tls == null ? getFirstLoop() : createHandshakeLoop(getFirstLoop());
-    var handshakeLimiter = HandshakeLimiter.createForDedicatedLoop(firstLoop, maxConnections);
+    var handshakeLimiter = HandshakeLimiter.createWithoutDelay(firstLoop, maxConnections);
     var initializer =
         new ChannelInitializer<>() {
           @Override

@@ -279,7 +279,8 @@ public final class NodeConnection {
       ticksSinceReceive = 0;
       return;
     }
-    if (++ticksSinceReceive > silenceTimeoutTicks) {
+    // The node is not silent while the next message of the handshake is this process's own.
+    if (!connection.isHandshakeQueued() && ++ticksSinceReceive > silenceTimeoutTicks) {
       timedOut = true;
       closeAsUnavailable("no answer for " + silenceTimeoutTicks * TICK_NANOS / 1_000_000 + " ms");
       return;

@@ -19,13 +19,15 @@ import java.util.Queue;
 import java.util.SequencedSet;
 
 /**
- * Limits the TLS handshakes of one listening port to a quarter of the loop's time, so that a burst
- * of connections cannot delay consensus traffic. It is confined to the loop.
+ * Processes TLS handshakes between a loop's other work, so that a burst of connections cannot delay
+ * consensus traffic or heartbeats. Those of a listening port get a quarter of the loop's time. It
+ * is confined to the loop.
  *
  * <p>The input of a handshake is queued and processed in short time slices. A handshake that has
  * begun goes first, because its client may have sent a request already. The newest input follows,
  * because the clients of older input are the most likely to have timed out. Input is discarded
- * unprocessed if its connection closes first.
+ * unprocessed if its connection closes first. An outgoing connection has no input at first, so its
+ * activation is queued, on which the TLS handler generates its keys.
  */
 public final class HandshakeLimiter {
   static final int MAX_WAITING_CONNECTIONS = 2_048;
@@ -59,8 +61,8 @@ public final class HandshakeLimiter {
     this.nextSliceNanos = loop.getNanoTime();
   }
 
-  /** Orders and bounds the handshakes of a loop that has no other work, without delaying them. */
-  public static HandshakeLimiter createForDedicatedLoop(EventLoop loop, int maxWaitingCount) {
+  /** Orders and bounds handshakes, and yields the loop for one iteration after each slice. */
+  public static HandshakeLimiter createWithoutDelay(EventLoop loop, int maxWaitingCount) {
     return new HandshakeLimiter(loop, 0, maxWaitingCount);
   }
 
@@ -70,8 +72,23 @@ public final class HandshakeLimiter {
     channel.pipeline().addLast(createHandler(channel, tls.handshakeFuture()), tls);
   }
 
+  /** Adds client-side {@code tls} to the empty pipeline of a {@code channel} that will connect. */
+  void addClientTlsHandlers(Channel channel, SslHandler tls) {
+    channel.pipeline().addLast(createClientHandler(channel, tls.handshakeFuture()), tls);
+  }
+
   ChannelHandler createHandler(Channel channel, Future<?> handshake) {
     return new InputQueue(channel, handshake);
+  }
+
+  ChannelHandler createClientHandler(Channel channel, Future<?> handshake) {
+    return new ClientInputQueue(channel, handshake);
+  }
+
+  /** Returns whether the next step in the handshake of {@code channel} waits for a slice. */
+  static boolean isQueued(Channel channel) {
+    InputQueue queue = channel.pipeline().get(InputQueue.class);
+    return queue != null && queue.getWaitingQueues().contains(queue);
   }
 
   private int countWaitingQueues() {
@@ -103,8 +120,8 @@ public final class HandshakeLimiter {
   }
 
   /** Precedes the TLS handler of one connection, and removes itself after the handshake. */
-  private final class InputQueue extends ChannelInboundHandlerAdapter {
-    private final Channel channel;
+  private class InputQueue extends ChannelInboundHandlerAdapter {
+    final Channel channel;
     private final Future<?> handshake;
     private final Queue<ByteBuf> buffers = new ArrayDeque<>();
     private final long openedNanos = loop.getNanoTime();
@@ -124,6 +141,10 @@ public final class HandshakeLimiter {
       byteCount += buffer.readableBytes();
       // Below the limit, reading continues in order to detect a close by the client.
       channel.config().setAutoRead(byteCount < MAX_QUEUED_BYTES);
+      waitForSlice();
+    }
+
+    void waitForSlice() {
       getWaitingQueues().addLast(this);
       if (countWaitingQueues() > maxWaitingCount) {
         var unused = (newQueues.isEmpty() ? begunQueues : newQueues).removeFirst().channel.close();
@@ -136,7 +157,7 @@ public final class HandshakeLimiter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (!(event instanceof ChannelInputShutdownEvent)) {
         context.fireUserEventTriggered(event);
-      } else if (begun && !buffers.isEmpty()) {
+      } else if (hasBegunWithInput()) {
         inputEnded = true;
       } else {
         var unused = channel.close();
@@ -154,7 +175,11 @@ public final class HandshakeLimiter {
       buffers.clear();
     }
 
-    private SequencedSet<InputQueue> getWaitingQueues() {
+    boolean hasBegunWithInput() {
+      return begun && !buffers.isEmpty();
+    }
+
+    SequencedSet<InputQueue> getWaitingQueues() {
       return begun ? begunQueues : newQueues;
     }
 
@@ -163,9 +188,13 @@ public final class HandshakeLimiter {
       if (loop.getNanoTime() - openedNanos > MAX_WAIT_NANOS) {
         var unused = channel.close();
       } else {
+        activateTlsHandler();
         forwardInput();
       }
     }
+
+    /** That of an accepted connection is active from the start. */
+    void activateTlsHandler() {}
 
     void forwardInput() {
       ChannelHandlerContext context = channel.pipeline().context(this);
@@ -183,6 +212,31 @@ public final class HandshakeLimiter {
       if (handshake.isSuccess() && !context.isRemoved()) {
         channel.pipeline().remove(this);
       }
+    }
+  }
+
+  private final class ClientInputQueue extends InputQueue {
+    ClientInputQueue(Channel channel, Future<?> handshake) {
+      super(channel, handshake);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      waitForSlice();
+    }
+
+    @Override
+    void activateTlsHandler() {
+      channel.pipeline().context(this).fireChannelActive();
+    }
+
+    /** The server's last bytes tell the TLS handler why the connection failed. */
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      if (hasBegunWithInput()) {
+        forwardInput();
+      }
+      context.fireChannelInactive();
     }
   }
 }

@@ -105,6 +105,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public boolean isHandshakeQueued() {
+    return !open && channel != null && HandshakeLimiter.isQueued(channel);
+  }
+
+  @Override
   public void setReading(boolean enabled) {
     reading = enabled;
     if (open && channel != null) {

@@ -57,7 +57,7 @@ public final class NettyNetwork implements Network {
   private static final int MAX_RESOLVER_THREADS = 64;
 
   /** A client's first requests may open a connection to every node of the largest cluster. */
-  private static final int MAX_QUEUED_LOOKUPS = 4_096;
+  private static final int MAX_PENDING_CONNECTIONS = 4_096;
 
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -68,6 +68,7 @@ public final class NettyNetwork implements Network {
   private final @Nullable SslContext clientContext;
   private final @Nullable SslContext serverContext;
   private final HandshakeLimiter handshakeLimiter;
+  private final HandshakeLimiter outgoingHandshakes;
   private final HostResolver hostResolver;
   private final FrameEncoder encoder = new FrameEncoder();
   private final FrameMemory memory;
@@ -128,6 +129,7 @@ public final class NettyNetwork implements Network {
     this.serverContext = serverContext;
     this.hostResolver = hostResolver;
     this.handshakeLimiter = new HandshakeLimiter(loop);
+    this.outgoingHandshakes = HandshakeLimiter.createWithoutDelay(loop, MAX_PENDING_CONNECTIONS);
   }
 
   /** Returns how many networks can divide the memory limits without exceeding them. */
@@ -146,7 +148,7 @@ public final class NettyNetwork implements Network {
             MAX_RESOLVER_THREADS,
             10,
             SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_LOOKUPS),
+            new LinkedBlockingQueue<>(MAX_PENDING_CONNECTIONS),
             new DefaultThreadFactory("mailrun-resolver", true));
     executor.allowCoreThreadTimeOut(true);
     return executor;
@@ -205,11 +207,9 @@ public final class NettyNetwork implements Network {
         createInitializer(
             channel -> {
               if (clientContext != null) {
-                channel
-                    .pipeline()
-                    .addLast(
-                        clientContext.newHandler(
-                            channel.alloc(), TLS_SERVER_NAME, target.getPort()));
+                outgoingHandshakes.addClientTlsHandlers(
+                    channel,
+                    clientContext.newHandler(channel.alloc(), TLS_SERVER_NAME, target.getPort()));
               }
               channel.pipeline().addLast(connection);
             });

@@ -79,6 +79,55 @@ class HandshakeLimiterTest {
     assertThat(processedChannels).containsExactlyElementsOf(channels.reversed());
   }
 
+  /** Returns an outgoing channel whose activation costs as much as a handshake. */
+  private EmbeddedChannel connectChannel(HandshakeLimiter clientLimiter) {
+    var channel = new EmbeddedChannel();
+    var tls =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelActive(ChannelHandlerContext context) {
+            busyNanos += handshakeCostNanos;
+          }
+
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object message) {
+            ((ByteBuf) message).release();
+            processedChannels.add(channel);
+          }
+        };
+    channel
+        .pipeline()
+        .addLast(clientLimiter.createClientHandler(channel, channel.newPromise()), tls)
+        .fireChannelActive();
+    return channel;
+  }
+
+  @Test
+  void yieldsTheLoopBetweenOutgoingHandshakes() {
+    var clientLimiter = HandshakeLimiter.createWithoutDelay(new BusyLoop(), 1_000);
+    List<EmbeddedChannel> channels =
+        Stream.generate(() -> connectChannel(clientLimiter)).limit(1_000).toList();
+    List<Long> busyNanosBeforeTask = new ArrayList<>();
+    loop.execute(() -> busyNanosBeforeTask.add(busyNanos));
+    assertThat(channels).allMatch(HandshakeLimiter::isQueued);
+
+    loop.advance(SECONDS.toNanos(2));
+
+    assertThat(busyNanosBeforeTask).containsExactly(MILLISECONDS.toNanos(2));
+    assertThat(busyNanos).isEqualTo(SECONDS.toNanos(1));
+    assertThat(channels).noneMatch(HandshakeLimiter::isQueued);
+  }
+
+  @Test
+  void forwardsTheLastInputOfAServerThatCloses() {
+    EmbeddedChannel channel = connectChannel(limiter);
+    loop.advance(0);
+    channel.writeInbound(Unpooled.buffer().writeByte(1));
+    channel.close().syncUninterruptibly();
+
+    assertThat(processedChannels).containsExactly(channel);
+  }
+
   @Test
   void completesABegunHandshakeBeforeNewerOnes() {
     completesHandshakes = false;
