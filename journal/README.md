@@ -95,6 +95,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Resolving host names](host-names.md)
 - [The HTTP server](http-server.md)
 - [New TLS connections, and the gateway](gateway.md)
+- [The Kafka connector](kafka.md)
 - [Batches over HTTP, and what a single request costs](http-batches.md)
 - [Standard Webhooks, pings and arrays](webhooks.md)
 - [Credentials and TLS](security.md)
