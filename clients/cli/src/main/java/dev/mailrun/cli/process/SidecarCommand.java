@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             + " See docs/reference/sidecar-protocol.md.")
 public final class SidecarCommand implements Runnable {
   @Override
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
   public void run() {
     if (System.console() != null && System.console().isTerminal()) {
       throw new IllegalArgumentException(
