@@ -136,6 +136,8 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The latency tail on two cores](tail-latency.md)
 - [40,000 HTTP sends a second](http-load.md)
 - [Twelve nodes under the target load](fleet-load.md)
+- [The peak day on 48 machines, and where the time goes](peak-day.md)
+- [A thousand nodes](thousand-nodes.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
 - [Timing against 0.1.0](timing-against-0.1.0.md)
 - [What the fixes cost together](cost-of-the-fixes.md)
