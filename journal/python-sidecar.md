@@ -32,3 +32,31 @@ history, so the call must happen where the handler makes it.
 **The client uses HTTP,** so that a process that only sends needs no JVM.
 
 **The wheel is packed with `jar`.** setuptools would have made Python a dependency of `make dist` for Java users.
+
+## Cost
+
+The figures are from two cores of a machine with a load average of 50 to 130, so they vary by a factor of two. The
+[manual](../docs/reference/measurements.md#python) has the comparison with Java.
+
+The first measurement gave 3 to 6 ms of Python's CPU for each step in short runs, although replaying one took 74 µs. The first guess was a convoy on the write
+lock, because the process had 60 to 160 context switches a step. But a single run was as slow as 64. The cause was the SDK's rule that a
+handler unwinds and is replayed before each step until its history has 64 entries. That is cheap at 2 µs an entry, and quadratic at a round trip
+an entry. The sidecar now tells the SDK that an entry costs 32 times as much.
+
+| 64 concurrent runs of 20 steps | Python's CPU a step | Sidecar's | Context switches | Steps a second |
+|---|---|---|---|---|
+| First version | 2.9 ms | 3.0 ms | 66 | 160 |
+| Combined writes alone | 2.4 ms | 2.6 ms | 54 | 209 |
+| The cost factor alone (50 steps) | 0.68 to 0.78 ms | 0.72 to 0.88 ms | 19 | 800 to 1,030 |
+| Both (50 steps) | 0.64 to 0.73 ms | 0.65 to 0.86 ms | 13 to 14 | 740 to 1,120 |
+
+Without pipes and threads, a step takes 56 µs in Python, so about nine tenths of the rest is switching between threads and processes. The next
+step would be to let a waiting handler read the pipe itself, which saves two of the four switches of a call. That was not tried.
+
+## Faults
+
+The example ran from the wheel and the archive on three nodes, with two workers and 24 clients for 75 s. Five workers were killed, three
+stopped for 4 s and two closed, and two sidecars and a node were killed. All 677 shipments were delivered with three scans and one booking each. No history had a failure, and no sidecar outlived its host.
+
+Two earlier attempts stalled, and the client got a `pending` reply. The first guess was that the failover had ended the node's wait early. The HTTP API
+permits that, so the client now waits again, but it was not the cause: the workers knew only the address of the killed node.
