@@ -316,8 +316,12 @@ def stop_process(step):
         print(flush=True)
         signal.raise_signal(signal.SIGSTOP)
     return step.attempt
-options = mailrun.StepOptions(attempt_timeout=1.5)
-handler = lambda context, _: context.step("a", int, stop_process, options)
+options = mailrun.StepOptions(attempt_timeout=1.2)
+def handler(context, _):
+    # After a few entries, the sidecar commits a backoff without waiting for the handler to unwind.
+    for _ in range(4):
+        context.current_time()
+    return context.step("a", int, stop_process, options)
 with mailrun.Worker([mailrun.WorkflowDefinition(sys.argv[1], None, handler)]):
     sys.stdin.read()
 """
@@ -328,7 +332,8 @@ with mailrun.Worker([mailrun.WorkflowDefinition(sys.argv[1], None, handler)]):
             host.stdout.readline()
             (sidecar_pid,) = find_child_pids(host.pid)
             wait_for_match("Z", lambda: read_process_status(sidecar_pid)[0])
-            assert send_request("GET", f"/v1/runs/{name}/history")["entries"] == []
+            entries = send_request("GET", f"/v1/runs/{name}/history")["entries"]
+            assert [entry["type"] for entry in entries] == ["marker"] * 4
         finally:
             host.send_signal(signal.SIGCONT)
         client.await_result(name, int, timeout=TIMEOUT)
