@@ -150,6 +150,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Check of the values of 0.4.0](check-of-0.4.0-values.md)
 - [Independent check of keys, the archive and continuous backups](check-of-keys-and-storage.md)
 - [Tests of the cluster faults of 0.1.0](cluster-fault-audit.md)
+- [The duration of `make test`](build-duration.md)
 - [An independent check of the core under faults](core-check.md)
 - [Rewriting the manual](manual.md)
 - [Past runs that the manual used to describe](figures-from-the-manual.md)
