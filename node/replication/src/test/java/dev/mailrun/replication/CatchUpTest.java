@@ -120,6 +120,28 @@ class CatchUpTest {
   }
 
   @Test
+  void leaderRetainsMoreThanItsFollowerWhileTheDiskHasSpace() {
+    ReplicationSettings tiny = cluster.settings;
+    cluster.settings =
+        new ReplicationSettings(
+            tiny.tickInterval(),
+            tiny.raft(),
+            new ReplicationSettings.Log(tiny.log().files(), 16 << 10, 1 << 20, 1 << 10, 1 << 20, 0),
+            tiny.apply(),
+            tiny.snapshots(),
+            tiny.diskVerification());
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.waitForConvergence();
+    follower.kill();
+    cluster.write(500);
+
+    assertThat(listFiles(cluster.getNode(1)).size())
+        .isGreaterThan(2 * listFiles(cluster.getNode(2)).size());
+    assertThat(restartAndCountExecutions(follower)).isLessThan(MAX_EXECUTED_COUNT);
+  }
+
+  @Test
   void followerExecutesTheEntriesOfADamagedFile() {
     TestNode leader = cluster.getNode(1);
     follower.kill();

@@ -46,6 +46,35 @@ class TruncationTest {
   }
 
   @Test
+  void followerKeepsTheLogForAVoterThatReturnsAfterATransfer() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    cluster.getNode(3).kill();
+    cluster.write(600);
+    cluster.requestOnLeader(GROUP_ID, host -> host.transferLeadership(GROUP_ID, 2));
+    cluster.write(1);
+
+    cluster.getNode(3).start();
+    cluster.waitForConvergence();
+
+    assertThat(cluster.getNode(3).host.getStatistics().installedSnapshotCount()).isZero();
+  }
+
+  @Test
+  void logIsKeptForAVoterWhileItIsSmallerThanTheReplicas() {
+    TestCluster cluster = TestCluster.createWithGroup(1, 3);
+    cluster.write(5_000);
+    cluster.getNode(3).kill();
+    cluster.write(2_000);
+    assertThat(cluster.getNode(1).host.getStatistics().walBytes())
+        .isGreaterThan(cluster.settings.log().maxRetainedBytes());
+
+    cluster.getNode(3).start();
+    cluster.waitForConvergence();
+
+    assertThat(cluster.getNode(3).host.getStatistics().installedSnapshotCount()).isZero();
+  }
+
+  @Test
   void leaderWithoutSpareDiskSpaceKeepsNothingForADeadFollower() {
     TestCluster cluster = TestCluster.createWithGroup(1, 3);
     cluster.getNode(1).disk.setCapacityBytes(cluster.settings.log().spareDiskBytes());

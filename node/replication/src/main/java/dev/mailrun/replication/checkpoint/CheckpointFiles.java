@@ -53,7 +53,16 @@ public final class CheckpointFiles {
 
   /** A follower's files are rarely read, so they leave space for those of the leaders. */
   public boolean hasSpaceForFollowers() {
-    return usableDiskBytes >= 2 * settings.spareDiskBytes();
+    return getSurplusBytes() >= 0 && totalBytes < getBaseLimitBytes();
+  }
+
+  private long getBaseLimitBytes() {
+    return MAX_BYTES_PER_LOG_BYTE * settings.maxRetainedBytes();
+  }
+
+  /** Shrinks as the files grow, so the leaders' files take at most half of it. */
+  private long getSurplusBytes() {
+    return usableDiskBytes - 2 * settings.spareDiskBytes();
   }
 
   public void setUsableDiskBytes(long usableDiskBytes) {
@@ -64,7 +73,7 @@ public final class CheckpointFiles {
   @Nullable RowFile createFile(ByteString rows) {
     if (isDiskSpaceLow()
         || fileCount >= MAX_FILE_COUNT
-        || totalBytes >= MAX_BYTES_PER_LOG_BYTE * settings.maxRetainedBytes()
+        || totalBytes - getBaseLimitBytes() >= Math.max(0, getSurplusBytes())
         || queuedBytes >= settings.flushIntervalBytes()) {
       return null;
     }

@@ -25,6 +25,9 @@ public final class LogTruncator {
   /** Low disk space divides the retained bytes by this. */
   private static final int LOW_SPACE_DIVISOR = 8;
 
+  /** Bounds the log that a restart reads, as a multiple of {@code maxRetainedBytes}. */
+  private static final int MAX_VOTER_LOG_FACTOR = 8;
+
   private final HostContext context;
   private final GroupTable groups;
   private final ReplicationSettings.Log settings;
@@ -133,6 +136,7 @@ public final class LogTruncator {
     // The free space shrinks as the log grows, so a refill takes at most half of the spare space.
     context.maxRefillBytes =
         settings.maxRetainedBytes() + (hasSpareSpace ? freeBytes - settings.spareDiskBytes() : 0);
+    long maxVoterBytes = computeMaxVoterBytes();
     long requiredPosition = endPosition;
     for (Group group : groups.values()) {
       requiredPosition = Math.min(requiredPosition, getRequiredPosition(group, endPosition));
@@ -142,7 +146,7 @@ public final class LogTruncator {
               getRetainablePosition(
                   group.log, group.refills.getNextIndex(), endPosition, context.maxRefillBytes));
       if (hasSpareSpace) {
-        position = Math.min(position, getSlowestVoterPosition(group, endPosition));
+        position = Math.min(position, getSlowestVoterPosition(group, endPosition, maxVoterBytes));
       }
     }
     position = Math.min(Math.max(position, scrubPosition), requiredPosition);
@@ -161,6 +165,15 @@ public final class LogTruncator {
     writer.releaseBelow(position);
   }
 
+  /** A log that is smaller than the replicas costs a voter less than their snapshots would. */
+  private long computeMaxVoterBytes() {
+    long replicaBytes = groups.values().stream().mapToLong(group -> group.sizeBytes).sum();
+    return Math.clamp(
+        Math.min(replicaBytes, context.maxRefillBytes),
+        settings.maxRetainedBytes(),
+        MAX_VOTER_LOG_FACTOR * settings.maxRetainedBytes());
+  }
+
   /** Unflushed entries that are all in memory hold nothing back: they are written again. */
   private long getRequiredPosition(Group group, long endPosition) {
     GroupLog log = group.log;
@@ -177,14 +190,19 @@ public final class LogTruncator {
    * Returns the position from which the slowest voter continues, even if it is down, since entries
    * are far cheaper than a snapshot. One that never answered this leader is probably its
    * predecessor, whose log may end a little before this term, or has missed checkpoints since an
-   * earlier term.
+   * earlier term. A follower keeps the entries of its retained checkpoints, because it may lead
+   * before that voter has caught up.
    */
-  private long getSlowestVoterPosition(Group group, long endPosition) {
+  private long getSlowestVoterPosition(Group group, long endPosition, long maxBytes) {
     RaftNode leader = group.getLeader();
-    long position = endPosition;
     if (leader == null) {
-      return position;
+      long missedIndex = group.retainedCheckpoints.getFirstMissedIndex();
+      return missedIndex > group.getLastIndex()
+          ? endPosition
+          : getRetainablePosition(group.log, missedIndex, endPosition, maxBytes)
+              - settings.files().segmentBytes();
     }
+    long position = endPosition;
     for (int voterId : leader.getMembership().voters()) {
       if (voterId != context.nodeId) {
         long matchIndex = leader.getMatchIndex(voterId);
@@ -194,10 +212,7 @@ public final class LogTruncator {
                 : Math.min(
                     leader.getLeaderFirstIndex(), group.retainedCheckpoints.getFirstMissedIndex());
         position =
-            Math.min(
-                position,
-                getRetainablePosition(
-                    group.log, nextIndex, endPosition, settings.maxRetainedBytes()));
+            Math.min(position, getRetainablePosition(group.log, nextIndex, endPosition, maxBytes));
       }
     }
     return position - settings.files().segmentBytes();

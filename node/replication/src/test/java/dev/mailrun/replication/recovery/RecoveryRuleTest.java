@@ -82,6 +82,7 @@ class RecoveryRuleTest {
   @ParameterizedTest
   @EnumSource(Damage.class)
   void damagedReplicaElectsNobodyUntilTheLastGoodCopyReturns(Damage damage) {
+    cluster.write(600); // Truncates the log, which could otherwise repair a restored store.
     commitWithoutThirdNode();
     restartDamaged(damage);
 
@@ -94,6 +95,15 @@ class RecoveryRuleTest {
     cluster.waitForConvergence();
     leader.kill();
     assertThat(cluster.tryWrite(3_000)).as("progress with the refilled replica").isTrue();
+  }
+
+  @Test
+  void logThatWasKeptForALaggingVoterRepairsARestoredStore() {
+    commitWithoutThirdNode();
+    restartDamaged(Damage.RESTORED_STORE);
+
+    assertThat(cluster.tryWrite(5_000)).isTrue();
+    cluster.waitForConvergence();
   }
 
   @Test
