@@ -6,7 +6,7 @@ On 48 machines, b9cf1b6 made sends wait up to 37 s when a zone returned from a c
 Two zones were healthy throughout.
 
 All runs below used seven cores of an AMD EPYC machine whose other 25 were busy, without the server's AOT cache. Its noise alone gave
-seconds with an ack p99 of 100 to 200 ms. **Nothing was repeated on 48 machines.**
+seconds with an ack p99 of 100 to 200 ms. [The last section](#the-return-on-48-busy-machines) has the next run on 48 machines.
 
 ## Clients and admission
 
@@ -115,3 +115,57 @@ are saturated, and 15% more CPU a send is 13% fewer sends. A larger limit only s
 | That of bursts, 6,144 | 18,000; 22,400 | 4.6 s; 4.2 s | 2.99 |
 
 I first took that for a doubled goodput. But the workers used about the same CPU, and the handlers' backlog grew throughout.
+
+## The return on 48 busy machines
+
+`long` ran at 125,000 sends/s on 48 machines of two cores, which were about 80% busy. A cut of 60 s gave an ack p99 of 640 ms, against 134.
+The return had 614 ms, a longest send of 10.4 s, and refused about 1% for over 140 s. **The changes below were made from that run's logs,
+and measured only on virtual time.**
+
+| In the logs | Cause | Change |
+|---|---|---|
+| The returned nodes were half idle, and led nothing for 27 to 290 s | The pacer served all groups in turn, so all finished last. A node led nothing until its last group was current | The shortest backlog goes first. A node that only waits for its leaders reports that it accepts leaderships |
+| Two snapshots of 800 MB, both from one node | Only a leader kept the log for a voter that was behind. That node led nothing for 10 s, truncated, and took its groups back | A follower keeps the entries of its retained checkpoints. The limit follows the replicas' size and the free space |
+| Nodes with 10 to 12 leaderships refused most | A `slow` neighbour had given them all its groups. With narrow copysets and a zone away, it has only two successors | While most groups need a node for their quorum, only a stall makes it `slow` |
+| Twelve surviving nodes lost capacity during the return, and kept few leaderships for minutes | They compared themselves with idle peers, which were half of all | Peers that catch up do not count |
+| Sends of over 5 s, while no leader took over 2 s to answer a send that it had admitted | Probably transfers, see below | An unfit leader transfers only to a follower that gets entries as they are appended |
+| Not visible; found by reading | If the other follower missed one checkpoint, the returning one counted as needed for the quorum and was not paced. So overload switched the pacer off | Only the nearest of the followers that are behind counts |
+
+I first blamed the fixed 1 GiB for the snapshots. The sender's ten seconds without a leadership are the likelier cause, and a larger limit alone would not have helped.
+The flapping between `catching_up` and `fit` moves no preferred leader. It only kept a node from receiving one, which a follower that briefly lacks entries no longer does.
+
+### Each change's gain
+
+These are deterministic tests of three nodes, with and without the changes. Each depends on one change. `PacedCatchUpTest` has one leader of four groups, whose pacer stays at its floor, and an outage of 10 s.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Shortest backlog first | The first and the last group are current after | 18.0 and 18.3 s | 2.1 and 12.0 s |
+| Leading while catching up | The node accepts a leadership | With the last group | With the first |
+| Only the nearest follower is unpaced | The catch-up is still paced after 7 s beside a follower with a slow store | No | Yes |
+| Transfers only to a current follower | Commands of 40 that an unfit leader acknowledges in a second | 0 | Over 30 |
+| Followers keep the log | Snapshots after a transfer during the outage | 1 | 0 |
+| The log's limit follows the replicas' size | Log kept after an outage that exceeds the fixed 256 KiB | 46 KiB | All |
+| No `slow` verdict while commits need the node | A leader with syncs of 200 ms gives its group to the only other voter | Yes | No |
+| Capacity ignores peers that catch up | Capacity of a leader that is as slow as the other survivor | 75% | 100% |
+
+The simulator then got a cost for each byte, twelve times as high for a client's, in a patch that was not kept. Six nodes with 24 partitions were 60% busy during a cut of 30 s.
+
+| Seeds 1 and 2 | The zone has half its share after, s | All of it | All replicas current | p99 of the 60 s from the return, ms |
+|---|---|---|---|---|
+| Before | 32; 31 | 34; 31 | 26; 25 | 185; 178 |
+| The order, leading while catching up, and the rules for pacing, `slow` and capacity | 17; 19 | 19; 23 | 25; 20 | 189; 167 |
+| Also a follower whose entries are held back is not in sync; seed 1 only | 12 | 14 | 19 | 212, in the first 15 s |
+| The second row with the fastest proposals as the pacer's baseline; not kept | 19; 22 | 22; 25 | 26; 24 | 176; 168 |
+
+**Relief comes in under half the time, but the p99 until then is no better.** The cut itself had 142 to 160 ms. The pacer still fills a leader's CPU, to 80 to 100% in these runs,
+because its signal is a queue. The third row was a surprise: a follower counted as in sync while the leader's cache of 4 MiB covered its backlog, so the controller chose groups that were still waiting.
+
+The first version of that model collapsed at every return, with any build. At its 200 sends/s, one append of 1 MiB was the whole backlog, and bypassed the pacer. It needed appends of 16 KiB.
+
+### The long sends
+
+All three periods with a client's p99 above 4 s ended with a node's `slow` state: at 100 to 105 s, 156 to 163 s, and 334 to 339 s. A leader proposes nothing during a transfer, gives up after 0.8 s,
+and an unfit one starts the next at once. It chose the fittest follower and then the one that led least, without asking whether that one had the log. A node that had just returned was thus a likely choice,
+and the group then served nothing for as long as its leader was `slow`. That fits the second period, and the test above reproduces it. The logs record no transfers, so it is not proven.
+**It does not explain the first period**, in which the zone was away. There, a saturated successor may have had to execute a stalled leader's backlog.

@@ -53,8 +53,17 @@ public interface ReplicaManager {
   /** Returns whether a replica that has state is far behind its leader. */
   boolean isLagging();
 
+  /** Returns whether the replica of {@code groupId} has state and is far behind its leader. */
+  boolean isLagging(int groupId);
+
   /** Returns whether this node should lead, as of the last tick. */
   Fitness getFitness();
+
+  /**
+   * Returns whether this node may take over its current groups, as of the last tick. It does if it
+   * is fit, and also if it is catching up but only waits for data from other groups' leaders.
+   */
+  boolean acceptsLeadership();
 
   /** Returns how much this node should lead, from 0 to 100 for a node as fast as its peers. */
   int getCapacityPercent();

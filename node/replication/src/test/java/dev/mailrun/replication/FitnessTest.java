@@ -54,6 +54,19 @@ class FitnessTest {
   }
 
   @Test
+  void nodeThatEveryCommitNeedsHandsOverOnlyWhenItStalls() {
+    cluster.isolate(3);
+    cluster.write(800);
+    leader.walDelayMicros = 200_000;
+    cluster.write(600);
+    assertThat(leader.host.getStatus(GROUP_ID).leaderNodeId()).isEqualTo(leader.id);
+
+    leader.walDelayMicros = 5_000_000;
+    cluster.propose();
+    cluster.waitUntil(() -> leader.host.getFitness() == Fitness.FITNESS_SLOW);
+  }
+
+  @Test
   void nodeWhosePeersReportNothingIsSlowOnlyDuringAStall() {
     cluster.dropsFitnessReports = true;
     leader.walDelayMicros = 5_000_000;

@@ -50,6 +50,7 @@ public final class TestNode {
   boolean applyPaused;
   int executedCount;
   int walDelayMicros = 1_000;
+  int storeDelayMicros = 4_000;
   int flushDelayMicros = 50_000;
 
   private final TestCluster cluster;
@@ -72,7 +73,7 @@ public final class TestNode {
         new HostExecutors(
             process.createExecutor(() -> walDelayMicros),
             background,
-            process.createExecutor(() -> 4_000),
+            process.createExecutor(() -> storeDelayMicros),
             process.createExecutor(() -> flushDelayMicros),
             process.createExecutor(() -> 2_000),
             process.createExecutor(() -> 2_000));

@@ -224,6 +224,7 @@ final class Controller {
         reports.indexFreeDiskBytes(),
         reports.indexCapacityPercents(),
         reports.listImpairedNodeIds(),
+        reports.listLeadershipAcceptorIds(),
         failureDetector.findLostNodeIds(machine.getMap()),
         moveTimer.findStalledGroupIds(getTopology(), leaders, reports.getTickCount()),
         loads.hasEstimates(),

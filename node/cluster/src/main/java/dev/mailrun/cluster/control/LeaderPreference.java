@@ -101,7 +101,9 @@ final class LeaderPreference {
     Fitness fitness = context.replicas().getFitness();
     return progress.leavingTickCount() >= MAX_LEAVING_TICKS
         ? fitness == Fitness.FITNESS_FIT || fitness == Fitness.FITNESS_RECOVERING
-        : fitness == Fitness.FITNESS_FIT && isPreferred(groupId, context.getNodeId());
+        : isPreferred(groupId, context.getNodeId())
+            && context.replicas().acceptsLeadership()
+            && !context.replicas().isLagging(groupId);
   }
 
   /** Removes the prepared group from {@code candidates}, and asks for it if it was among them. */

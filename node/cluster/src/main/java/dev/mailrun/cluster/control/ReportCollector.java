@@ -45,6 +45,7 @@ final class ReportCollector {
             .setFreeDiskBytes(freeDiskBytes)
             .setDiskState(context.replicas().getDiskState())
             .setCapacityPercent(context.replicas().getCapacityPercent())
+            .setAcceptsLeadership(context.replicas().acceptsLeadership())
             .setFitness(context.replicas().getFitness());
     NodeInfo listed = context.getTopology().findNode(context.getNodeId());
     if (listed != null

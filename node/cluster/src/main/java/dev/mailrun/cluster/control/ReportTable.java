@@ -75,6 +75,13 @@ final class ReportTable {
         .collect(Collectors.toSet());
   }
 
+  Set<Integer> listLeadershipAcceptorIds() {
+    return reportsByNodeId.values().stream()
+        .filter(NodeReport::getAcceptsLeadership)
+        .map(NodeReport::getNodeId)
+        .collect(Collectors.toSet());
+  }
+
   boolean hasCatchingUpNode() {
     return reportsByNodeId.values().stream()
         .anyMatch(report -> report.getFitness() == Fitness.FITNESS_CATCHING_UP);

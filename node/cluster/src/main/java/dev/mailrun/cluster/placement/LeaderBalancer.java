@@ -116,7 +116,7 @@ final class LeaderBalancer {
       double cost = incomingCost + computeCost(sender, 0, incomingWeight - partition.weight);
       for (PlannedNode member : layout.listEligibleLeaders(partition)) {
         if (member != sender
-            && !member.impaired
+            && member.acceptsLeadership
             && partition.isInSync(member)
             && !visitedNodeIds.contains(member.id)) {
           queue.add(new Transfer(incoming, partition, member, cost));

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param capacityPercentsByNodeId how much each node should lead; 100 if missing
  * @param impairedNodeIds the nodes that are unfit to lead, catching up or warming up; balancing
  *     gives them no replica and no leadership
+ * @param leadershipAcceptorIds the nodes that may get a leadership even if they are impaired
  * @param lostNodeIds the nodes that have been dead for long enough to be replaced
  * @param stalledGroupIds the groups whose move has timed out
  * @param loadKnown false while {@code loadRatiosByPartitionId} is not yet meaningful
@@ -24,6 +25,7 @@ public record Observations(
     Map<Integer, Long> freeBytesByNodeId,
     Map<Integer, Integer> capacityPercentsByNodeId,
     Set<Integer> impairedNodeIds,
+    Set<Integer> leadershipAcceptorIds,
     Set<Integer> lostNodeIds,
     Set<Integer> stalledGroupIds,
     boolean loadKnown,

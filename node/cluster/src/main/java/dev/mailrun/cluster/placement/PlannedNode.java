@@ -25,6 +25,7 @@ final class PlannedNode {
   final boolean leaving;
   final boolean lost;
   final boolean impaired;
+  final boolean acceptsLeadership;
 
   /** How much the node should lead, where a normal node has 1. */
   final double capacity;
@@ -50,6 +51,7 @@ final class PlannedNode {
     this.leaving = info.getIntent() != NodeIntent.NODE_INTENT_SERVE;
     this.lost = observations.lostNodeIds().contains(id);
     this.impaired = observations.impairedNodeIds().contains(id);
+    this.acceptsLeadership = !impaired || observations.leadershipAcceptorIds().contains(id);
     int capacityPercent = observations.capacityPercentsByNodeId().getOrDefault(id, 100);
     this.capacity = Math.max(capacityPercent, MIN_CAPACITY_PERCENT) / 100.0;
     this.freeBytes = observations.freeBytesByNodeId().getOrDefault(id, -1L);

@@ -65,6 +65,7 @@ class LoadTrackerTest {
             Set.of(),
             Set.of(),
             Set.of(),
+            Set.of(),
             true,
             0);
     topology = new Topology(LoadTracker.recordRatios(topology.getMap(), topology, observations));

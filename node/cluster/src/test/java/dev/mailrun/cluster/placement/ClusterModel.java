@@ -31,6 +31,7 @@ final class ClusterModel {
   final Map<Integer, Integer> capacityPercentsByNodeId = new HashMap<>();
   final Set<Integer> lostNodeIds = new HashSet<>();
   final Set<Integer> fullNodeIds = new HashSet<>();
+  final Set<Integer> leadershipAcceptorIds = new HashSet<>();
   final Set<Integer> impairedNodeIds = new HashSet<>();
   final Set<Integer> laggingNodeIds = new HashSet<>();
   final Set<Integer> silentNodeIds = new HashSet<>();
@@ -129,6 +130,7 @@ final class ClusterModel {
             freeBytes,
             capacityPercentsByNodeId,
             unfitNodeIds,
+            leadershipAcceptorIds,
             lostNodeIds,
             stalledGroupIds,
             true,

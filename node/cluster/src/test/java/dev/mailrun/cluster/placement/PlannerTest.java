@@ -125,6 +125,20 @@ class PlannerTest {
   }
 
   @Example
+  void aNodeThatCatchesUpReceivesLeadershipIfItAcceptsIt() {
+    var cluster = new ClusterModel(3, 1, 3);
+    cluster.capacityPercentsByNodeId.put(1, 0);
+    cluster.impairedNodeIds.add(2);
+    cluster.leadershipAcceptorIds.add(2);
+
+    cluster.runUntilIdle();
+
+    assertThat(cluster.listServingNodeIds())
+        .map(cluster::countLeaderships)
+        .containsExactly(0L, 6L, 6L);
+  }
+
+  @Example
   void nothingIsSplitBeforeANewNodeHasReported() {
     var cluster = new ClusterModel(3, 1, 3);
     cluster.addNodes(1);

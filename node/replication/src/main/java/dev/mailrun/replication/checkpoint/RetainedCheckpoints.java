@@ -52,6 +52,10 @@ public final class RetainedCheckpoints {
     return retainedByIndex.higherKey(index) != null;
   }
 
+  public int countCheckpointsAfter(long index) {
+    return retainedByIndex.tailMap(index, false).size();
+  }
+
   /** Returns the size of the first checkpoint that ends after {@code index}, which must exist. */
   public int getSizeBytesAfter(long index) {
     return Objects.requireNonNull(retainedByIndex.higherEntry(index)).getValue().file().sizeBytes();
@@ -60,11 +64,7 @@ public final class RetainedCheckpoints {
   /** Reads the first checkpoint that ends after {@code index}, which must exist. */
   public void readCheckpointAfter(long index, Consumer<Checkpoint> onRead) {
     Retained next = Objects.requireNonNull(retainedByIndex.higherEntry(index)).getValue();
-    boolean manyFollow =
-        retainedByIndex.tailMap(index, false).keySet().stream()
-                .limit(MIN_FAST_FORWARD_COUNT)
-                .count()
-            == MIN_FAST_FORWARD_COUNT;
+    boolean manyFollow = countCheckpointsAfter(index) >= MIN_FAST_FORWARD_COUNT;
     files.readFile(
         next.file(),
         rows ->

@@ -204,11 +204,12 @@ public final class PeerFitness {
     return computeMedian(peer -> peer.report.getLatencyMicros());
   }
 
-  /** Is empty if all peers are silent or of 0.3.0. */
+  /** Omits the peers that are silent or of 0.3.0, and those that catch up and so lead less. */
   public OptionalLong computeMedianPeakLatencyMicros() {
     return findMedian(
         peersById.values().stream()
             .filter(peer -> peer.report.hasPeakLatencyMicros())
+            .filter(peer -> peer.report.getFitness() != Fitness.FITNESS_CATCHING_UP_VALUE)
             .mapToLong(peer -> peer.report.getPeakLatencyMicros()));
   }
 

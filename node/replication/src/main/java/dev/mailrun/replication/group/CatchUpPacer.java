@@ -3,13 +3,20 @@ package dev.mailrun.replication.group;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.transport.EventLoop;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Limits the rate of all retained checkpoints that a node sends, so that followers catch up with
  * the capacity that live traffic leaves. The rate grows while it is the limit, and shrinks while
  * the node's own proposals take longer than they did without a catch-up. It always exceeds that of
- * the node's new checkpoints, so a catch-up ends. See journal/zone-return.md.
+ * the node's new checkpoints, so a catch-up ends.
+ *
+ * <p>The follower with the shortest backlog goes first. Groups thus become current one after
+ * another, and each can get another leader long before the last. See journal/zone-return.md.
  */
 public final class CatchUpPacer {
   private static final double GROWTH_FACTOR = 1.25;
@@ -30,14 +37,20 @@ public final class CatchUpPacer {
   /** The weight of one tick in the baseline, and in the mean rate of new checkpoints. */
   private static final double SMOOTHING_WEIGHT = 0.05;
 
-  private record Send(int sizeBytes, Runnable action) {}
+  /**
+   * The next retained checkpoint of one follower.
+   *
+   * @param backlogCount the number of retained checkpoints that the follower lacks
+   * @param isNeeded returns false to cancel the send, at the latest in the next tick
+   */
+  record Send(int sizeBytes, int backlogCount, BooleanSupplier isNeeded, Runnable action) {}
 
   private final EventLoop loop;
   private final double minBytesPerTick;
   private final double tickNanos;
 
   /** At most one for each follower of each group. */
-  private final ArrayDeque<Send> waitingSends = new ArrayDeque<>();
+  private final List<Send> waitingSends = new ArrayList<>();
 
   private double bytesPerTick;
   private double meanNewBytesPerTick;
@@ -67,9 +80,9 @@ public final class CatchUpPacer {
     this.repaidNanos = loop.getNanoTime();
   }
 
-  /** Runs {@code send} for a retained checkpoint, now or after the earlier ones have been paid. */
-  void submitSend(int sizeBytes, Runnable send) {
-    waitingSends.add(new Send(sizeBytes, send));
+  /** Runs the action of {@code send} once the rate allows it and no shorter backlog waits. */
+  void submitSend(Send send) {
+    waitingSends.add(send);
     startDueSends();
   }
 
@@ -79,7 +92,8 @@ public final class CatchUpPacer {
     debtBytes = Math.max(debtBytes - repaidBytes, -MAX_BURST_TICKS * bytesPerTick);
     repaidNanos = nowNanos;
     while (debtBytes <= 0 && !waitingSends.isEmpty()) {
-      Send send = waitingSends.removeFirst();
+      Send send = Collections.min(waitingSends, Comparator.comparingInt(Send::backlogCount));
+      waitingSends.remove(send);
       debtBytes += send.sizeBytes();
       wasUsed = true;
       send.action().run();
@@ -97,9 +111,7 @@ public final class CatchUpPacer {
     }
   }
 
-  /**
-   * {@code sizeBytes} counts the checkpoint for each follower that is behind, and at least once.
-   */
+  /** {@code sizeBytes} counts the checkpoint for each follower that is paced, and at least once. */
   void recordNewCheckpoint(int sizeBytes) {
     newBytes += sizeBytes;
   }
@@ -112,6 +124,7 @@ public final class CatchUpPacer {
   }
 
   public void tick() {
+    waitingSends.removeIf(send -> !send.isNeeded().getAsBoolean());
     boolean isBacklogged = wasExhausted || !waitingSends.isEmpty();
     unusedTicks = wasUsed || isBacklogged ? 0 : Math.min(unusedTicks + 1, MEMORY_TICKS);
     if (proposalCount > 0) {

@@ -38,6 +38,7 @@ public final class CheckpointSender {
     long appliedIndex;
     int silentTicks;
     boolean reading;
+    boolean isWaitingForPacer;
 
     /** Whether it has been behind ever since its first reply. */
     boolean isReturning = true;
@@ -134,8 +135,13 @@ public final class CheckpointSender {
               .build();
       receivers.forEach(follower -> send(follower, checkpoint));
       retained.addIfMissed(checkpoint);
+      long pacedCount =
+          followers.values().stream()
+              .filter(follower -> !receivers.contains(follower))
+              .filter(follower -> !isNeededForQuorum(follower.nodeId))
+              .count();
       context.catchUpPacer.recordNewCheckpoint(
-          checkpoint.getRows().getData().size() * Math.max(1, followers.size() - receivers.size()));
+          checkpoint.getRows().getData().size() * (int) Math.max(1, pacedCount));
     }
   }
 
@@ -165,33 +171,48 @@ public final class CheckpointSender {
     if (follower.reading || !isBehind(follower) || !hasRoom(follower)) {
       return;
     }
-    follower.reading = true;
     if (isNeededForQuorum(follower.nodeId)) {
       readRetained(follower);
-    } else {
+    } else if (!follower.isWaitingForPacer) {
+      follower.isWaitingForPacer = true;
       context.catchUpPacer.submitSend(
-          retained.getSizeBytesAfter(follower.getSentIndex()), () -> readRetained(follower));
+          new CatchUpPacer.Send(
+              retained.getSizeBytesAfter(follower.getSentIndex()),
+              retained.countCheckpointsAfter(follower.getSentIndex()),
+              () -> follower.isWaitingForPacer && isPresent(follower),
+              () -> readRetained(follower)));
     }
   }
 
-  /** Live traffic waits for such a follower, so its catch-up yields to nothing. */
+  /**
+   * Live traffic waits for such a follower, so its catch-up yields to nothing. Of those that are
+   * behind, only the nearest count: an overload makes every follower miss some checkpoints.
+   */
   private boolean isNeededForQuorum(int nodeId) {
     RaftNode leader = group.getLeader();
-    return leader != null
-        && leader.getMembership().isVoter(nodeId)
-        && !leader.getMembership().isQuorum(id -> id == context.nodeId || isCurrent(leader, id));
+    if (leader == null || !leader.getMembership().isVoter(nodeId)) {
+      return false;
+    }
+    Follower follower = followers.get(nodeId);
+    long index = follower == null ? leader.getMatchIndex(nodeId) : follower.getSentIndex();
+    return !leader
+        .getMembership()
+        .isQuorum(id -> id == context.nodeId || isCurrentOrAhead(leader, id, index));
   }
 
-  private boolean isCurrent(RaftNode leader, int nodeId) {
+  private boolean isCurrentOrAhead(RaftNode leader, int nodeId, long index) {
     Follower follower = followers.get(nodeId);
-    return follower != null && !isBehind(follower) && leader.isFollowerResponsive(nodeId);
+    return follower != null
+        && (!isBehind(follower) || follower.getSentIndex() > index)
+        && leader.isFollowerResponsive(nodeId);
   }
 
   private void readRetained(Follower follower) {
-    if (context.stopped || !isPresent(follower) || !isBehind(follower)) {
-      follower.reading = false;
+    follower.isWaitingForPacer = false;
+    if (context.stopped || follower.reading || !isPresent(follower) || !isBehind(follower)) {
       return;
     }
+    follower.reading = true;
     retained.readCheckpointAfter(
         follower.getSentIndex(),
         checkpoint -> {

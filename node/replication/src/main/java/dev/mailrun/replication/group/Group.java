@@ -136,6 +136,11 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
     return refills.acceptedTransferCount > 0;
   }
 
+  /** Returns whether this leader sends entries to {@code nodeId} as it appends them. */
+  public boolean isFollowerCurrent(int nodeId) {
+    return ReplicaStatuses.isCaughtUp(this, nodeId) && getMaxSendIndex(nodeId) == Long.MAX_VALUE;
+  }
+
   /** Returns the number of forced recoveries that the member has seen. */
   public int getRecoveryEpoch() {
     return (int)

@@ -45,7 +45,10 @@ public final class ReplicaStatuses {
   private static List<ReplicaStatus.Follower> describeFollowers(Group group, RaftNode leader) {
     return leader.getMembership().getMembers().stream()
         .filter(id -> id != leader.getLeaderId())
-        .map(id -> new ReplicaStatus.Follower(id, leader.getMatchIndex(id), isCaughtUp(group, id)))
+        .map(
+            id ->
+                new ReplicaStatus.Follower(
+                    id, leader.getMatchIndex(id), group.isFollowerCurrent(id)))
         .toList();
   }
 

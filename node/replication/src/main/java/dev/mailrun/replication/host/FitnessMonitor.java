@@ -3,6 +3,7 @@ package dev.mailrun.replication.host;
 import static dev.mailrun.replication.fitness.SlownessDetector.computeLimitMicros;
 
 import dev.mailrun.protocol.Fitness;
+import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.FitnessInputs;
 import dev.mailrun.replication.fitness.CapacityEstimator;
 import dev.mailrun.replication.fitness.PeerFitness;
@@ -103,6 +104,18 @@ final class FitnessMonitor {
     return fitness;
   }
 
+  /** A node that replays, warms up or has entries to apply needs its CPU for that. */
+  boolean acceptsLeadership() {
+    return fitness == Fitness.FITNESS_FIT
+        || (fitness == Fitness.FITNESS_CATCHING_UP
+            && !context.replaying
+            && !inputs.isWarmingUp()
+            && !recovery.isActive(tickCount)
+            && groups.values().stream()
+                .map(Group::getApplier)
+                .noneMatch(applier -> applier != null && applier.isLagging()));
+  }
+
   int getCapacityPercent() {
     return capacity.getCapacityPercent();
   }
@@ -168,7 +181,24 @@ final class FitnessMonitor {
     return slowness.addSample(
         computeLimitRatio(pathMicros),
         pathMicros >= STALL_MICROS || applyMicros >= maxApplyMicros,
-        peers.canTakeLoad());
+        peers.canTakeLoad() && canMostGroupsCommitWithoutNode());
+  }
+
+  /**
+   * While a zone is down or catching up, commits wait for this node whoever leads. Its groups would
+   * also all go to the one other zone, whose nodes already lead half as much again as usual.
+   */
+  private boolean canMostGroupsCommitWithoutNode() {
+    List<RaftNode> members =
+        groups.values().stream().map(Group::getRaft).filter(Objects::nonNull).toList();
+    return 2 * members.stream().filter(this::hasFitSuccessors).count() >= members.size();
+  }
+
+  /** A group of two voters has no quorum without this node, so one fit successor suffices. */
+  private boolean hasFitSuccessors(RaftNode member) {
+    List<Integer> voterIds = member.getMembership().voters();
+    long fitCount = voterIds.stream().filter(peers::isKnownFit).count();
+    return fitCount >= Math.min(voterIds.size() / 2 + 1, voterIds.size() - 1);
   }
 
   private double computeLimitRatio(long pathMicros) {
@@ -225,11 +255,12 @@ final class FitnessMonitor {
             || (urgent && impairedTicks >= SNAPSHOT_GRACE_TICKS);
     for (Group group : ledGroups) {
       if (abandonsSnapshots || !group.isSendingSnapshot()) {
+        // Proposals wait during a transfer, which cannot end while the successor lacks entries.
         Successors.transferLeadership(
             Objects.requireNonNull(group.getLeader()),
             peers,
             leastFitness,
-            nodeId -> canServe(group, nodeId));
+            nodeId -> group.isFollowerCurrent(nodeId) && canServe(group, nodeId));
       }
     }
   }

@@ -141,6 +141,11 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
+  public boolean acceptsLeadership() {
+    return fitness.acceptsLeadership();
+  }
+
+  @Override
   public int getCapacityPercent() {
     return fitness.getCapacityPercent();
   }
@@ -312,6 +317,12 @@ public final class ReplicaHost implements ReplicaManager {
   @Override
   public boolean isLagging() {
     return groups.values().stream().anyMatch(Group::isLagging);
+  }
+
+  @Override
+  public boolean isLagging(int groupId) {
+    Group group = groups.get(groupId);
+    return group != null && group.isLagging();
   }
 
   @Override

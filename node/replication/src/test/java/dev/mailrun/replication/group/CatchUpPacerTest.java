@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.mailrun.transport.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,9 +36,14 @@ class CatchUpPacerTest {
     pacer.tick();
   }
 
+  private void submitSend(int sizeBytes, int backlogCount, Runnable action) {
+    pacer.submitSend(new CatchUpPacer.Send(sizeBytes, backlogCount, () -> true, action));
+  }
+
   private void sendCheckpoints() {
-    pacer.submitSend(
+    submitSend(
         CHECKPOINT_BYTES,
+        1,
         () -> {
           sentBytes += CHECKPOINT_BYTES;
           queuedBytes += CHECKPOINT_BYTES;
@@ -59,9 +66,24 @@ class CatchUpPacerTest {
 
   @Test
   void largeCheckpointDelaysTheNextOnlyUntilTheRateHasGrown() {
-    pacer.submitSend(1_000 * NEW_BYTES_PER_TICK, () -> {});
+    submitSend(1_000 * NEW_BYTES_PER_TICK, 1, () -> {});
 
     assertThat(runCatchUp(30, Integer.MAX_VALUE)).isPositive();
+  }
+
+  @Test
+  void shortestBacklogGoesFirstAndACancelledSendNever() {
+    List<Integer> sentCounts = new ArrayList<>();
+    submitSend(NEW_BYTES_PER_TICK, 1, () -> {});
+    for (int count : List.of(30, 10, 20)) {
+      submitSend(CHECKPOINT_BYTES, count, () -> sentCounts.add(count));
+    }
+    pacer.submitSend(new CatchUpPacer.Send(1, 5, () -> false, () -> sentCounts.add(5)));
+
+    endTick(0);
+    loop.advance(TICK_NANOS);
+
+    assertThat(sentCounts).containsExactly(10, 20, 30);
   }
 
   @Test
