@@ -87,6 +87,13 @@ final class NodeSelector {
     fillSubset();
   }
 
+  /** Returns the seeds and the nodes of the map that may be selected. */
+  Set<String> listKnownAddresses() {
+    Set<String> addresses = new LinkedHashSet<>(seeds);
+    addresses.addAll(candidates);
+    return addresses;
+  }
+
   boolean spansRegions() {
     return spansRegions;
   }

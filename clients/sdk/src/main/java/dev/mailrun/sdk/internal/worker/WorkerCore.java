@@ -58,6 +58,10 @@ public final class WorkerCore {
   private final NodeSession.Listener listener = new SessionListener();
   private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
   private final Map<String, Backoff> backoffs = new HashMap<>();
+
+  /** The failures in a row by address. Unlike a backoff, a count outlasts the node's selection. */
+  private final Map<String, Integer> failureCounts = new HashMap<>();
+
   private final ClusterReplacementDetector replacementDetector;
   private final List<Runnable> stopListeners = new ArrayList<>();
   private @Nullable Runnable onAttached;
@@ -309,6 +313,7 @@ public final class WorkerCore {
     lineage = MapLineages.getLineage(map);
     mapVersion = map.getVersion();
     selector.setMap(map);
+    failureCounts.keySet().retainAll(selector.listKnownAddresses());
     tasks.getReclaimer().setMap(map);
     if (map.getStateMachineVersion() != stateMachineVersion) {
       stateMachineVersion = map.getStateMachineVersion();
@@ -350,7 +355,8 @@ public final class WorkerCore {
         onAttached.run();
         onAttached = null;
       }
-      if (backoffs.remove(session.getAddress()) != null) {
+      backoffs.remove(session.getAddress());
+      if (failureCounts.remove(session.getAddress()) != null) {
         LOG.info("Connected to node {}", session.getAddress());
       }
       replacementDetector.recordSameCluster(session.getAddress());
@@ -387,11 +393,11 @@ public final class WorkerCore {
       String address = session.getAddress();
       sessions.remove(address);
       if (failure != null) {
-        Backoff previous = backoffs.get(address);
-        int failureCount = previous == null ? 1 : previous.failureCount() + 1;
-        if (Integer.bitCount(failureCount) == 1) {
+        if (Integer.bitCount(failureCounts.merge(address, 1, Integer::sum)) == 1) {
           LOG.warn("Will reconnect to node {} after: {}", address, PrintableText.escape(failure));
         }
+        Backoff previous = backoffs.get(address);
+        int failureCount = previous == null ? 1 : previous.failureCount() + 1;
         // The time that the attempt took counts toward the backoff.
         long elapsedTicks = (loop.getNanoTime() - session.getDialNanos()) / TICK_NANOS;
         long retryTick =
