@@ -32,6 +32,7 @@
     <module>clients/spring-boot-starter</module>
     <module>clients/spring-boot-starter-test</module>
     <module>clients/sidecar</module>
+    <module>clients/cli-options</module>
     <module>clients/kafka</module>
     <module>tools/examples</module>
     <module>tools/bench</module>

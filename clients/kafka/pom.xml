@@ -24,8 +24,9 @@
       <version>${kafka.version}</version>
     </dependency>
     <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
+      <groupId>dev.mailrun</groupId>
+      <artifactId>mailrun-cli-options</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

@@ -21,11 +21,13 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -233,6 +235,24 @@ class SecuredClusterTest {
         cluster.runCommand("cluster", "status", "--ca-file=" + otherCredentials.getCaFile());
     assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
     assertThat(result.error()).contains("TLS");
+  }
+
+  /** Only a client with both the CA and the token gets as far as a missing right. */
+  @Test
+  void theRecorderTakesItsCredentialsFromTheEnvironmentAndReportsARefusal() throws Exception {
+    TestInstallation.Result result =
+        cluster
+            .getInstallation()
+            .run(
+                Map.of(
+                    "MAILRUN_CA_FILE", credentials.getCaFile().toString(),
+                    "MAILRUN_TOKEN_FILE", credentials.getTokenFile("send").toString()),
+                "verify",
+                "record",
+                "--nodes=" + URI.create(cluster.getLayout().getHttpUrl(0)).getAuthority(),
+                "--output-dir=" + directory.resolve("record"));
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(result.error()).contains("Cannot read from the cluster", "with TLS", "right");
   }
 
   @Test

@@ -1,6 +1,6 @@
 package dev.mailrun.kafka;
 
-import dev.mailrun.protocol.TextFiles;
+import dev.mailrun.options.AccessOptions;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.Names;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code mailrun kafka}. Its help loads no class of Kafka. */
@@ -131,19 +132,7 @@ public final class KafkaCommand implements Callable<Integer> {
               + ".")
   private List<String> addresses = List.of();
 
-  @Option(
-      names = "--token-file",
-      paramLabel = "FILE",
-      defaultValue = "${env:MAILRUN_TOKEN_FILE}",
-      description = "The file with the access token (or MAILRUN_TOKEN_FILE, or MAILRUN_TOKEN).")
-  private @Nullable Path tokenFile;
-
-  @Option(
-      names = "--ca-file",
-      paramLabel = "FILE",
-      defaultValue = "${env:MAILRUN_CA_FILE}",
-      description = "The cluster's CA certificate, for TLS (or MAILRUN_CA_FILE).")
-  private @Nullable Path caFile;
+  @Mixin private AccessOptions access = new AccessOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -170,7 +159,7 @@ public final class KafkaCommand implements Callable<Integer> {
         new Forwarder.Settings(
             startWorkflow == null ? null : Names.requireValid("--start-workflow", startWorkflow),
             waitTimeout),
-        new ConnectionOptions(addresses, TextFiles.readAccessToken(tokenFile), caFile),
+        new ConnectionOptions(addresses, access.readToken(), access.getCaFile()),
         metricsAddress);
   }
 

@@ -1,5 +1,6 @@
 package dev.mailrun.bench;
 
+import dev.mailrun.options.AccessOptions;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.transport.netty.Addresses;

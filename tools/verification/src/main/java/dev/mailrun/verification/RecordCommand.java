@@ -25,9 +25,10 @@ import picocli.CommandLine.Spec;
     description = "Run the workload against a cluster whose faults something else injects.")
 final class RecordCommand implements Callable<Integer> {
   private static final Duration WARM_UP_DURATION = Duration.ofMinutes(1);
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(15);
 
   @Spec private CommandSpec spec = CommandSpec.create();
-  @Mixin private AccessOptions accessOptions = new AccessOptions();
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private OutputDirectory directory = new OutputDirectory();
   @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
 
@@ -51,15 +52,17 @@ final class RecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterAccess access = accessOptions.createAccess();
+    ClusterAccess access = clusterOptions.createAccess();
     if (!Collections.disjoint(warmUpAddresses, access.httpAddresses())) {
       throw new IllegalArgumentException(
           "--warm-up-nodes " + warmUpAddresses + " must not contain an address of --nodes");
     }
+    access.checkConnection(CONNECTION_TIMEOUT);
     Launcher launcher = directory.createLauncher();
     if (!warmUpAddresses.isEmpty()) {
       OutputDirectory warmUp = directory.resolve("warm-up");
       var warmUpAccess = new ClusterAccess(warmUpAddresses, access.tokenFile(), access.caFile());
+      warmUpAccess.checkConnection(CONNECTION_TIMEOUT);
       recordTrace(
           warmUpAccess, warmUp.createLauncher(), warmUp.getTraceDirectory(), WARM_UP_DURATION);
       spec.commandLine().getOut().println("The warm-up has ended; its cluster can be stopped");

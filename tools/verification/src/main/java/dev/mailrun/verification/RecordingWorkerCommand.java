@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 /** {@code mailrun verify worker}, which the other subcommands start. */
 @Command(name = "worker", hidden = true, description = "Run one recording worker.")
 final class RecordingWorkerCommand implements Callable<Integer> {
-  @Mixin private AccessOptions access = new AccessOptions();
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--trace-dir", required = true, paramLabel = "DIR")
   private Path traceDirectory = Path.of("");
@@ -26,7 +26,7 @@ final class RecordingWorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var trace = new TraceWriter(traceDirectory, "worker");
-    Worker worker = RecordingWorkflows.startWorker(access.createAccess(), trace, release);
+    Worker worker = RecordingWorkflows.startWorker(cluster.createAccess(), trace, release);
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close));
     Thread.ofPlatform().daemon().start(RecordingWorkerCommand::exitAtInputEnd);
     worker.awaitTermination();

@@ -1,8 +1,8 @@
 package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.mailrun.bench.AccessOptions;
 import dev.mailrun.cli.common.ExitCode;
+import dev.mailrun.options.AccessOptions;
 import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;

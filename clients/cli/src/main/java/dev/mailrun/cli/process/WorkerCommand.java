@@ -1,8 +1,8 @@
 package dev.mailrun.cli.process;
 
-import dev.mailrun.bench.AccessOptions;
 import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.examples.ExampleWorkflows;
+import dev.mailrun.options.AccessOptions;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.worker.Worker;
 import java.io.IOException;

@@ -2,9 +2,13 @@ package dev.mailrun.verification.workload;
 
 import dev.mailrun.protocol.TextFiles;
 import dev.mailrun.sdk.ConnectionOptions;
+import dev.mailrun.sdk.MailrunClient;
+import dev.mailrun.sdk.OutcomeUnknownException;
+import dev.mailrun.sdk.RequestRefusedException;
 import dev.mailrun.transport.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +17,24 @@ import org.jspecify.annotations.Nullable;
  * How the workload reaches a cluster.
  *
  * @param httpAddresses each node's {@code host:port}; its client port is the next one
- * @param tokenFile holds a token with all rights, or null
+ * @param tokenFile holds a token with all rights, or null for that of {@code MAILRUN_TOKEN}
  * @param caFile the cluster's CA certificate, or null for plain text
  */
 public record ClusterAccess(
     List<String> httpAddresses, @Nullable Path tokenFile, @Nullable Path caFile) {
+
+  /** Throws unless the cluster answers a read. The workload retries every failed request. */
+  public void checkConnection(Duration timeout) throws IOException {
+    try (var client =
+        MailrunClient.builder(createConnectionOptions()).requestTimeout(timeout).build()) {
+      client.describe("connection-check");
+    } catch (RequestRefusedException | OutcomeUnknownException e) {
+      throw new IOException(
+          "Cannot read from the cluster at %s %s TLS: %s. Check the addresses, --ca-file and --token-file"
+              .formatted(httpAddresses, caFile == null ? "without" : "with", e.getMessage()),
+          e);
+    }
+  }
 
   ConnectionOptions createConnectionOptions() throws IOException {
     List<String> clientAddresses =
@@ -29,7 +46,7 @@ public record ClusterAccess(
   }
 
   String readToken() throws IOException {
-    return tokenFile == null ? "" : TextFiles.readText(tokenFile).strip();
+    return TextFiles.readAccessToken(tokenFile);
   }
 
   /** Returns the command-line options that give another process the same access. */

@@ -26,6 +26,8 @@ public final class ManagedProcess {
     builder
         .environment()
         .put("XDG_STATE_HOME", logFile.resolveSibling("state").toAbsolutePath().toString());
+    // The arguments name these files. The cluster of `verify faults` has neither.
+    builder.environment().keySet().removeAll(List.of("MAILRUN_CA_FILE", "MAILRUN_TOKEN_FILE"));
     // SIGKILL skips the shutdown hook, but closes the pipe of the child's standard input.
     builder.environment().put("MAILRUN_STOP_ON_INPUT_END", "true");
     Runtime.getRuntime().addShutdownHook(new Thread(this::kill));

@@ -1,4 +1,4 @@
-package dev.mailrun.bench;
+package dev.mailrun.options;
 
 import dev.mailrun.protocol.TextFiles;
 import java.io.IOException;
@@ -25,6 +25,10 @@ public final class AccessOptions {
   /** Returns the token, or an empty string if there is none. */
   public String readToken() throws IOException {
     return TextFiles.readAccessToken(tokenFile);
+  }
+
+  public @Nullable Path getTokenFile() {
+    return tokenFile;
   }
 
   public @Nullable Path getCaFile() {

@@ -1,13 +1,13 @@
 package dev.mailrun.verification;
 
+import dev.mailrun.options.AccessOptions;
 import dev.mailrun.verification.workload.ClusterAccess;
-import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that name an existing cluster. */
-final class AccessOptions {
+final class ClusterOptions {
   @Option(
       names = "--nodes",
       required = true,
@@ -16,13 +16,9 @@ final class AccessOptions {
       description = "The HTTP port of every node.")
   private List<String> httpAddresses = List.of();
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "Holds an admin token.")
-  private @Nullable Path tokenFile;
-
-  @Option(names = "--ca-file", paramLabel = "FILE", description = "The CA certificate, for TLS.")
-  private @Nullable Path caFile;
+  @Mixin private AccessOptions access = new AccessOptions();
 
   ClusterAccess createAccess() {
-    return new ClusterAccess(httpAddresses, tokenFile, caFile);
+    return new ClusterAccess(httpAddresses, access.getTokenFile(), access.getCaFile());
   }
 }
