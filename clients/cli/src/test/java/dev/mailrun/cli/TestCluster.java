@@ -118,7 +118,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Waits until one of the initial nodes answers that it is ready. */
-  public void waitUntilReady(int index) throws Exception {
+  public void waitUntilReady(int index) throws IOException, InterruptedException {
     ApiRequest request = ApiRequest.of("GET", "health", "ready");
     waitUntil(
         "node " + index + " is ready",

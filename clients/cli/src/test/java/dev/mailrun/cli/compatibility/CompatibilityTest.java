@@ -21,6 +21,8 @@ import dev.mailrun.cli.process.ForkCommand;
 import dev.mailrun.cluster.wire.MembershipRecord;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.replication.proto.StateFileLineage;
+import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.sdk.DeadLetterInfo;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
@@ -28,6 +30,8 @@ import dev.mailrun.sdk.SendResult;
 import dev.mailrun.sdk.workflow.ReplayAssumption;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.directory.StateDirectory;
+import dev.mailrun.storage.directory.StateFile;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.testkit.HistoryReplayer;
 import java.io.IOException;
@@ -38,6 +42,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -52,6 +57,8 @@ import picocli.CommandLine;
 /** This release must open, answer for and continue whatever an earlier one has stored. */
 final class CompatibilityTest {
   private static final String FIXTURES = "dev.mailrun.cli.compatibility.Fixture#listAll";
+  private static final String VERSION_4_FIXTURES =
+      "dev.mailrun.cli.compatibility.Fixture#listFromVersion4";
 
   private static final List<String> SOURCE_OPTIONS =
       List.of(
@@ -67,7 +74,10 @@ final class CompatibilityTest {
   @MethodSource(FIXTURES)
   void exportedHistoriesReplay(Fixture fixture) throws Exception {
     var replayer =
-        new HistoryReplayer(FixtureWorkflows.LATER_BUILD.toArray(WorkflowDefinition<?>[]::new));
+        new HistoryReplayer(
+            Stream.concat(
+                    FixtureWorkflows.LATER_BUILD.stream(), FeatureWorkflows.LATER_BUILD.stream())
+                .toArray(WorkflowDefinition<?>[]::new));
     assertThat(fixture.listHistories()).isNotEmpty();
     for (Path export : fixture.listHistories()) {
       replayer.replay(export);
@@ -91,7 +101,10 @@ final class CompatibilityTest {
       throws Exception {
     fixture.extractArchive(directory);
     try (TestCluster cluster = Fixture.startCluster(directory)) {
-      checkStoredRuns(cluster, directory, /* needsAssumption= */ false);
+      if (fixture.hasVersion4()) {
+        checkChangeFeedAndPendingErasure(cluster, directory);
+      }
+      checkStoredRuns(fixture, cluster, directory, /* needsAssumption= */ false);
     }
   }
 
@@ -106,8 +119,46 @@ final class CompatibilityTest {
               cluster, fixture, fixture.release().equals("0.1.0") ? SOURCE_OPTIONS : List.of());
       assertThat(restore.exitCode()).as(restore.error()).isZero();
       assertThat(cluster.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
-      checkStoredRuns(cluster, directory, fixture.release().startsWith("0.2.0"));
+      checkStoredRuns(fixture, cluster, directory, fixture.release().startsWith("0.2.0"));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource(VERSION_4_FIXTURES)
+  void continuousBackupRestores(Fixture fixture, @TempDir Path directory) throws Exception {
+    fixture.extractArchive(directory);
+    Path backupDirectory = directory.resolve("backups");
+    fixture.extractBackupDirectory(backupDirectory);
+    try (TestCluster cluster =
+        Fixture.startCluster(
+            directory.resolve("restored"), "--backup-location=" + backupDirectory)) {
+      TestInstallation.Result restore = cluster.runCommand("restore", "--at=latest");
+      assertThat(restore.exitCode()).as(restore.error()).isZero();
+      assertThat(cluster.runCommand("timeouts", "release", "--cluster").exitCode()).isZero();
+      checkStoredRuns(fixture, cluster, directory, /* needsAssumption= */ false);
+    }
+  }
+
+  /** A node ignores a state file that it cannot read, and would then miss a rollback. */
+  @ParameterizedTest
+  @MethodSource(VERSION_4_FIXTURES)
+  void stateFileHasItsMarkAndLineage(Fixture fixture, @TempDir Path directory) throws Exception {
+    fixture.extractArchive(directory);
+    Path clusterDirectory = Fixture.getClusterDirectory(directory);
+    Path nodeDirectory = clusterDirectory.resolve("node1");
+
+    List<StateFile.Contents> files =
+        StateDirectory.open(clusterDirectory.resolve(Fixture.STATE_DIRECTORY), nodeDirectory)
+            .openFile(readMap(nodeDirectory).getClusterId(), 1)
+            .listInitialContents();
+
+    assertThat(files).hasSize(1);
+    StateFile.Mark mark = files.getFirst().mark();
+    SyncMark start =
+        StateFileLineage.parseFrom(files.getFirst().lineage()).getIncarnationsList().getLast();
+    assertThat(mark.incarnationId()).isEqualTo(start.getIncarnationId());
+    assertThat(mark.generation()).isEqualTo(start.getGeneration());
+    assertThat(mark.position()).isGreaterThan(start.getPosition());
   }
 
   @Test
@@ -262,14 +313,38 @@ final class CompatibilityTest {
     return cluster.runCommand(arguments.toArray(String[]::new));
   }
 
+  /** A backup has neither of the two. */
+  private static void checkChangeFeedAndPendingErasure(TestCluster cluster, Path archiveDirectory)
+      throws Exception {
+    TestHttp node = cluster.getHttp(0);
+    Path file = Fixture.getClusterDirectory(archiveDirectory).resolve(Fixture.CHANGES_FILE);
+    JsonNode stored = ApiClient.parseJson(Files.readAllBytes(file));
+    // The overdue timer changes its run only once a worker is attached.
+    assertThat(stored.path("changes")).isNotEmpty();
+    assertContains(
+        "changes", Fixture.readChanges(node, null).path("changes"), stored.path("changes"));
+
+    assertThat(node.startRun("after-cursor", "unhosted", "0").status()).isIn(200, 201);
+    assertThat(
+            Fixture.readChanges(node, stored.required("cursor").asText()).findValuesAsText("runId"))
+        .containsExactly("after-cursor");
+
+    assertThat(node.get("/metrics").text())
+        .containsPattern("\nmailrun_erasure_pending_seconds [1-9]");
+  }
+
   /** With {@code needsAssumption}, the runs without a history must park for their first worker. */
-  private void checkStoredRuns(TestCluster cluster, Path archiveDirectory, boolean needsAssumption)
+  private void checkStoredRuns(
+      Fixture fixture, TestCluster cluster, Path archiveDirectory, boolean needsAssumption)
       throws Exception {
     Path answers = Fixture.getClusterDirectory(archiveDirectory).resolve(Fixture.ANSWERS_FILE);
     try (MailrunClient startedClient = Fixture.createClient(cluster)) {
       http = cluster.getHttp(0);
       client = startedClient;
       checkAnswers(ApiClient.parseJson(Files.readAllBytes(answers)));
+      if (fixture.hasVersion4()) {
+        new FeatureChecks(cluster, client).checkAndFinishRuns();
+      }
       checkReferenceIdsAndClosedNames();
       checkDeadLetters();
       try (var _ = Fixture.startWorker(cluster, "later", FixtureWorkflows.LATER_BUILD)) {

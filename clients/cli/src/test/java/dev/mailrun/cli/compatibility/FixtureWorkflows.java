@@ -121,7 +121,7 @@ final class FixtureWorkflows {
     return millis;
   }
 
-  private static WorkflowDefinition<Integer> define(String name, Workflow<Integer, ?> handler) {
+  static WorkflowDefinition<Integer> define(String name, Workflow<Integer, ?> handler) {
     return WorkflowDefinition.of(name, Integer.class, handler);
   }
 }

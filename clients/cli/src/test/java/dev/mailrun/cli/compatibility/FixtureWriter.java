@@ -5,6 +5,7 @@ import static dev.mailrun.cli.compatibility.FixtureWorkflows.AMOUNT;
 import static dev.mailrun.cli.compatibility.FixtureWorkflows.NOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.cli.TestCluster;
 import dev.mailrun.cli.TestHttp;
@@ -17,17 +18,19 @@ import dev.mailrun.sdk.RunInfo;
 import dev.mailrun.sdk.RunState;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Writes the fixture that the system property {@code release} names. It is not run by default. */
 final class FixtureWriter {
   /** The sleep is open when the node is killed, and overdue when a later release starts. */
-  private static final int SLEEP_MILLIS = 10_000;
+  private static final int SLEEP_MILLIS = 30_000;
 
   private static final List<String> RUN_IDS =
       List.of(
@@ -60,22 +63,36 @@ final class FixtureWriter {
     var fixture =
         new Fixture(Objects.requireNonNull(System.getProperty("release"), "set -Drelease=VERSION"));
     assertThat(fixture.getHistoryDirectory()).as("a fixture is never replaced").doesNotExist();
-    try (var startedCluster = Fixture.startCluster(directory);
+    Path backupDirectory = Files.createDirectory(directory.resolve("backups"));
+    Path stateDirectory = Fixture.getClusterDirectory(directory).resolve(Fixture.STATE_DIRECTORY);
+    try (var startedCluster =
+            Fixture.startCluster(
+                directory,
+                "--backup-location=" + backupDirectory,
+                "--backup-interval=3s",
+                "--state-dir=" + stateDirectory);
         var startedClient = Fixture.createClient(startedCluster)) {
       cluster = startedCluster;
       client = startedClient;
-      try (var _ = Fixture.startWorker(cluster, "writer", FixtureWorkflows.WRITER_BUILD)) {
+      try (var _ = Fixture.startWorker(cluster, "writer", FixtureWorkflows.WRITER_BUILD);
+          var _ = Fixture.startWorker(cluster, "writer", FeatureWorkflows.WRITER_BUILD)) {
+        var features = new FeatureWriter(cluster, client);
         addOpenRuns();
         addClosedRuns();
-        flushStore();
+        features.addRuns();
+        features.addArchiveFiles();
+        features.addLogTail();
         addLogTail();
       }
       writeAnswers();
       writeHistories(fixture);
-      assertThat(cluster.runCommand("backup", fixture.getBackup().toString()).exitCode()).isZero();
+      waitForContinuousBackup();
+      TestInstallation.Result backup = cluster.runCommand("backup", fixture.getBackup().toString());
+      assertThat(backup.exitCode()).as(backup.error()).isZero();
       assertThat(client.describe("overdue").orElseThrow().openWait()).isPresent();
     }
     fixture.writeArchive(directory);
+    fixture.writeBackupDirectory(backupDirectory);
   }
 
   private void addOpenRuns() throws Exception {
@@ -113,14 +130,6 @@ final class FixtureWriter {
     }
   }
 
-  /** A graceful stop flushes the store. Whatever follows is only in the write-ahead log. */
-  private void flushStore() throws Exception {
-    cluster.getNode(0).requestStop();
-    cluster.getNode(0).awaitStop(TestCluster.TIMEOUT);
-    cluster.getNode(0).restart();
-    cluster.waitUntilReady(0);
-  }
-
   private void addLogTail() throws Exception {
     client.start("parked", "repaired", 0);
     client.send("parked", AMOUNT, 4);
@@ -139,7 +148,7 @@ final class FixtureWriter {
   private void writeAnswers() throws Exception {
     TestHttp http = cluster.getHttp(0);
     ObjectNode answers = ApiClient.createObject();
-    for (String runId : RUN_IDS) {
+    for (String runId : Stream.concat(RUN_IDS.stream(), FeatureWriter.RUN_IDS.stream()).toList()) {
       for (String suffix :
           List.of("", "/events?pageSize=1000", "/history?payloads=true&pageSize=1000")) {
         addAnswer(answers, http, TestHttp.getRunPath(runId) + suffix);
@@ -148,6 +157,12 @@ final class FixtureWriter {
     addAnswer(answers, http, "/v1/runs/backlog/events/21/payload");
     addAnswer(answers, http, "/v1/runs?status=parked");
     addAnswer(answers, http, "/v1/dead-letters");
+    for (String target : FeatureWriter.REQUEST_TARGETS) {
+      addAnswer(answers, http, target);
+    }
+    Files.writeString(
+        Fixture.getClusterDirectory(directory).resolve(Fixture.CHANGES_FILE),
+        Fixture.readChanges(http, null).toPrettyString());
     Files.writeString(
         Fixture.getClusterDirectory(directory).resolve(Fixture.ANSWERS_FILE),
         answers.toPrettyString());
@@ -156,16 +171,34 @@ final class FixtureWriter {
   private static void addAnswer(ObjectNode answers, TestHttp http, String target) throws Exception {
     TestHttp.Reply reply = http.get(target);
     assertThat(reply.status()).as(reply.text()).isEqualTo(200);
-    answers.set(target, reply.json());
+    JsonNode answer = reply.json();
+    // It depends on how long the node has run, and on no stored data.
+    answer.findParents("noWorker").forEach(run -> ((ObjectNode) run).remove("noWorker"));
+    answers.set(target, answer);
   }
 
   private void writeHistories(Fixture fixture) throws Exception {
     Path histories = Files.createDirectories(fixture.getHistoryDirectory());
-    for (Map.Entry<String, String> entry : EXPORTED_RUN_IDS.entrySet()) {
+    Map<String, String> runIdsByName = new HashMap<>(EXPORTED_RUN_IDS);
+    FeatureWriter.EXPORTED_RUN_IDS.forEach(runId -> runIdsByName.put(runId, runId));
+    for (Map.Entry<String, String> entry : runIdsByName.entrySet()) {
       TestInstallation.Result export = cluster.runCommand("history", entry.getValue(), "--export");
       assertThat(export.exitCode()).as(export.error()).isZero();
       Files.writeString(histories.resolve(entry.getKey() + ".json"), export.output());
     }
+  }
+
+  private void waitForContinuousBackup() throws Exception {
+    long nowMillis = System.currentTimeMillis();
+    TestCluster.waitUntil(
+        "a backup has all runs",
+        () ->
+            cluster
+                .runCommand("backups", "--json")
+                .json()
+                .path("backups")
+                .valueStream()
+                .anyMatch(backup -> backup.path("windowStart").asLong() > nowMillis));
   }
 
   private void waitUntil(String runId, Predicate<RunInfo> condition) throws Exception {

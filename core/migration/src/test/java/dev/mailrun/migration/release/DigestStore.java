@@ -44,7 +44,9 @@ final class DigestStore implements KeyValueReader {
       Map<byte[], byte[]> rows = getRows(mutation.table());
       byte[] previous =
           value == null ? rows.remove(mutation.key()) : rows.put(mutation.key(), value);
-      digest += hashRow(mutation, value) - hashRow(mutation, previous);
+      digest +=
+          hashRow(mutation.table(), mutation.key(), value)
+              - hashRow(mutation.table(), mutation.key(), previous);
     }
   }
 
@@ -53,12 +55,17 @@ final class DigestStore implements KeyValueReader {
     return table.name().startsWith("ARCHIVED_");
   }
 
-  /** No digest follows an expiry, which requires version 4. */
   private void expireArchivedRows(ByteBuffer expiry) {
     for (Table table : Table.values()) {
       long horizon = expiry.getLong(table.name().matches("ARCHIVED_(HISTORIES|CHANGES)") ? 10 : 2);
       if (isArchiveTable(table)) {
-        getRows(table).values().removeIf(value -> ByteBuffer.wrap(value).getLong(1) <= horizon);
+        for (var rows = getRows(table).entrySet().iterator(); rows.hasNext(); ) {
+          Map.Entry<byte[], byte[]> row = rows.next();
+          if (ByteBuffer.wrap(row.getValue()).getLong(1) <= horizon) {
+            digest -= hashRow(table, row.getKey(), row.getValue());
+            rows.remove();
+          }
+        }
       }
     }
   }
@@ -116,13 +123,13 @@ final class DigestStore implements KeyValueReader {
     return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
   }
 
-  private static long hashRow(WriteBatch.Mutation mutation, byte[] value) {
+  private static long hashRow(Table table, byte[] key, byte[] value) {
     if (value == null) {
       return 0;
     }
     var checksum = new CRC32C();
-    checksum.update(mutation.table().getFormatId());
-    checksum.update(mutation.key());
+    checksum.update(table.getFormatId());
+    checksum.update(key);
     checksum.update(value);
     return checksum.getValue();
   }

@@ -5,16 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.PartitionEngine;
-import dev.mailrun.engine.item.InlineLimits;
-import dev.mailrun.engine.outbox.Delivery;
-import dev.mailrun.migration.log.EarlierVersions;
 import dev.mailrun.migration.release.SeededWorkload.AcceptedEvent;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.Query;
-import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunDescription;
-import dev.mailrun.protocol.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -49,17 +43,7 @@ class ReleasedVersionsTest {
   @MethodSource("listVersionsAndSeeds")
   void versionMatchesItsReleaseAndTheCurrentVersionContinuesItsRuns(int version, int seed)
       throws IOException {
-    var workload =
-        new SeededWorkload(
-            seed,
-            (metadata, store) ->
-                new PartitionEngine(
-                    SlotRange.ALL,
-                    metadata,
-                    store,
-                    1 << 20,
-                    InlineLimits.DEFAULT,
-                    new EarlierVersions()));
+    SeededWorkload workload = FeatureWorkload.createBaseWorkload(seed);
     assertThat(workload.execute(version)).isEqualTo(readReleasedDigests(version, seed));
 
     Map<Generation, List<HistoryEntry>> histories = readHistories(workload);
@@ -67,7 +51,6 @@ class ReleasedVersionsTest {
       workload.restoreBackup(PartitionEngine.STATE_MACHINE_VERSION);
     }
     workload.version = PartitionEngine.STATE_MACHINE_VERSION;
-    workload.lookupHandler = (runId, delivery) -> lookUpReceiver(workload, runId, delivery);
     for (int entryCount : List.of(1, 300, workload.profile.entryCount())) {
       workload.applyEntries(entryCount);
       assertEventsAreDeduplicated(workload);
@@ -81,12 +64,25 @@ class ReleasedVersionsTest {
     assertRunsAreDeletedCompletely(workload);
   }
 
-  private static void lookUpReceiver(SeededWorkload workload, String runId, Delivery delivery) {
-    Query lookup = delivery.lookup();
-    QueryResult answer =
-        workload.partition.callPinned(
-            lookup.getRunId(), receiver -> workload.partition.engine.query(receiver, lookup));
-    workload.partition.apply(delivery.createBinding(runId, answer.getReceiver()));
+  static IntStream listFeatureSeeds() {
+    return IntStream.range(0, FeatureWorkload.SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFeatureSeeds")
+  void version4MatchesItsRelease(int seed) throws IOException {
+    var workload = new FeatureWorkload(seed);
+
+    assertThat(workload.execute(4)).isEqualTo(readReleasedDigests(4, seed));
+    assertThat(workload.outcomes)
+        .contains(
+            "CLAIM_KEY OK",
+            "CLAIM_KEY KEY_MOVED",
+            "SEND QUEUED",
+            "DELIVER_KEY_EVENTS OK",
+            "RESET OK",
+            "ERASE OK",
+            "CHANGE_TYPE_OPERATION");
   }
 
   private static List<String> readReleasedDigests(int version, int seed) throws IOException {
