@@ -172,6 +172,10 @@ public final class Dispatcher {
     reconnectPeriod.addPendingHandshakes(countDelta);
   }
 
+  boolean hasPendingHandshake() {
+    return reconnectPeriod.hasPendingHandshake();
+  }
+
   public void onLeadershipStart(Leadership leadership) {
     int partitionId = leadership.getReplica().getGroupId();
     var partition =

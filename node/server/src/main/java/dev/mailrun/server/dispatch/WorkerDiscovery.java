@@ -49,8 +49,11 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private static final int MAX_BUILDS_PER_WORKFLOW = 8;
   private static final int MAX_AGE_ROUNDS = 60;
 
-  /** A referred or restarted worker attaches in fewer rounds than this. */
+  /** A referred or restarted worker opens its connection in fewer rounds than this. */
   private static final int UNREACHABLE_ROUNDS = 3;
+
+  /** The timeout of a TLS handshake. */
+  private static final int MAX_HANDSHAKE_ROUNDS = 20;
 
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -66,6 +69,9 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private List<Integer> gossipPeerIds = List.of();
   private int nodeId;
   private long roundCount;
+
+  /** The consecutive rounds at which a connection to the client port had not sent its hello. */
+  private long handshakeRoundCount;
 
   public WorkerDiscovery(
       EventLoop loop, RandomGenerator random, PeerMessenger messenger, Dispatcher dispatcher) {
@@ -122,6 +128,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     if (!nodes.isEmpty() && ++roundCount * ROUND_MILLIS > computeDiscoveryMillis()) {
       dispatcher.onWorkflowsDiscovered();
     }
+    handshakeRoundCount = dispatcher.hasPendingHandshake() ? handshakeRoundCount + 1 : 0;
     var message = DiscoveryMessage.newBuilder();
     for (WorkerPool pool : dispatcher.listPools()) {
       List<WorkerSighting> sightings = getSightings(pool.workflow);
@@ -137,7 +144,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       boolean starved = pool.pollStarved();
       if (served) {
         missedRoundsByWorkflow.remove(pool.workflow);
-      } else {
+      } else if (!mayWorkerBeConnecting()) {
         countMissedRound(pool.workflow, starved || !pool.getSessions().isEmpty());
       }
       if (starved || missedRoundsByWorkflow.containsKey(pool.workflow)) {
@@ -202,6 +209,14 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   private static Predicate<WorkerSession> createBuildFilter(WorkerSighting sighting) {
     return worker -> worker.hello.getBuildId().equals(sighting.getBuildId());
+  }
+
+  /**
+   * A worker that is referred to hundreds of nodes connects to all at once, and then needs seconds
+   * for the handshakes. It reaches this node, and a successor would be waiting for it too.
+   */
+  private boolean mayWorkerBeConnecting() {
+    return handshakeRoundCount > 0 && handshakeRoundCount <= MAX_HANDSHAKE_ROUNDS;
   }
 
   /** Counting starts only if {@code needsWorker}, but continues after the leaderships have left. */

@@ -101,6 +101,7 @@ class WorkerDiscoveryTest {
     final Map<FakeNode, WorkerSession> sessions = new LinkedHashMap<>();
     final WorkerHello hello;
     boolean killed;
+    long handshakeNanos;
 
     FakeWorker(String workerId) {
       this(workerId, "old");
@@ -166,7 +167,14 @@ class WorkerDiscoveryTest {
 
     @Override
     public void sendAttachAddress(String clientAddress) {
-      loop.schedule(LATENCY_NANOS, () -> attachTo(nodes.get(Integer.parseInt(clientAddress) - 1)));
+      FakeNode node = nodes.get(Integer.parseInt(clientAddress) - 1);
+      node.dispatcher.addPendingHandshakes(1);
+      loop.schedule(
+          LATENCY_NANOS + handshakeNanos,
+          () -> {
+            node.dispatcher.addPendingHandshakes(-1);
+            attachTo(node);
+          });
     }
   }
 
@@ -214,6 +222,31 @@ class WorkerDiscoveryTest {
       assertThat(measureAttachmentMillis()).isBetween(1L, 1_000L);
       workers.add(new FakeWorker("replacement-" + killCount));
     }
+  }
+
+  @Test
+  void noNodeIsUnreachableWhileAWorkerIsBusyWithItsHandshakes() {
+    startNodes(100);
+    new FakeWorker("cold").handshakeNanos = SECONDS.toNanos(6);
+
+    for (int pollCount = 0; pollCount < 200; pollCount++) {
+      loop.advance(POLL_INTERVAL_NANOS);
+      assertThat(nodes).noneMatch(node -> node.discovery.isUnreachable());
+    }
+    assertThat(nodes).allMatch(FakeNode::hasWorker);
+  }
+
+  @Test
+  void nodeIsUnreachableIfItsHandshakesNeverComplete() {
+    startNodes(10);
+    new FakeWorker("blocked").handshakeNanos = SECONDS.toNanos(60);
+
+    loop.advance(SECONDS.toNanos(16));
+
+    assertThat(nodes)
+        .filteredOn(node -> !node.hasWorker())
+        .hasSize(nodes.size() - SUBSET_SIZE)
+        .allMatch(node -> node.discovery.isUnreachable());
   }
 
   @Test
