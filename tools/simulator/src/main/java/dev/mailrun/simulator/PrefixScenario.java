@@ -12,6 +12,9 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.IfUnclaimed;
+import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
@@ -60,6 +63,7 @@ final class PrefixScenario {
     var scenario = new PrefixScenario(simulation);
     scenario.checkDispatch();
     scenario.checkListings();
+    scenario.checkKeys();
   }
 
   private static List<String> createRunIds(String prefix, int count) {
@@ -149,6 +153,49 @@ final class PrefixScenario {
         List.of("eu/a/waiting"));
     innerOperator.executeQuery(
         Keys.createDescribe("us/key"), ResultCode.RESULT_CODE_PERMISSION_DENIED);
+  }
+
+  /** A confined handler sends to a key that an unconfined worker has given to a run outside. */
+  private void checkKeys() {
+    String key = INNER_PREFIX + "key";
+    boolean subscribes = simulation.random.nextBoolean();
+    List<String> outcomes = new ArrayList<>();
+    simulation.cluster.addWorker(
+        List.of(
+            WorkflowDefinition.of(
+                "link",
+                Void.class,
+                (context, _) -> {
+                  if (subscribes) {
+                    context.subscribe(key);
+                  } else {
+                    context.claimKey(key);
+                  }
+                  outcomes.add("linked");
+                  context.sleep(Duration.ofDays(1));
+                  return "";
+                })));
+    startRuns(operator, List.of("us/linked"), "link");
+    simulation.cluster.waitUntil("the key is linked", () -> !outcomes.isEmpty(), Operator.TIMEOUT);
+    simulation.cluster.addWorker(
+        List.of(
+            WorkflowDefinition.of(
+                "eu/a/send",
+                Void.class,
+                (context, _) -> {
+                  try {
+                    context.sendToKey(key, EventKey.of("a", String.class), "", IfUnclaimed.BUFFER);
+                  } catch (SendRefusedException e) {
+                    outcomes.add(e.code());
+                  }
+                  return "";
+                })),
+        INNER_PREFIX);
+    startRuns(innerOperator, List.of("eu/a/sender"), "eu/a/send");
+    waitForClose(List.of("eu/a/sender"));
+    checkEqual("the send was denied", outcomes.contains("permission_denied"), true);
+    checkEqual("the events outside", operator.describeRun("us/linked").getEventCount(), 0L);
+    operator.executeCommands(Stream.of(RestoreScenario.createTermination("us/linked")));
   }
 
   private Stream<QueryResult> listPages(Function<ListCursor, Query.Builder> createQuery) {

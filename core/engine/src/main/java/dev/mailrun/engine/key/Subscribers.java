@@ -1,5 +1,6 @@
 package dev.mailrun.engine.key;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.format.BucketSummary;
 import dev.mailrun.engine.format.KeyReceiver;
 import dev.mailrun.engine.format.SubscriberBucket;
@@ -9,6 +10,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.KeyMember;
 import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,7 +80,33 @@ public final class Subscribers {
       summaries.add(summarizeBucket(bucket, item));
       summaries.sort(Comparator.comparingInt(BucketSummary::getIndex));
     }
+    ByteString previousPrefix = findCommonPrefix(key);
     key.record.getKeyRecordBuilder().clearBuckets().addAllBuckets(summaries);
+    ByteString prefix = findCommonPrefix(key);
+    if (previousPrefix != null && (prefix == null || !previousPrefix.startsWith(prefix))) {
+      // A delayed attempt of a send that was refused for its prefix must not be queued now.
+      KeyRecords.advanceEpoch(key);
+    }
+  }
+
+  /** Returns whether the run ID of every subscriber starts with {@code prefix}. */
+  public static boolean matchPrefix(Run key, String prefix) {
+    ByteString commonPrefix = prefix.isEmpty() ? null : findCommonPrefix(key);
+    return commonPrefix == null || commonPrefix.startsWith(ByteString.copyFromUtf8(prefix));
+  }
+
+  /** Returns null if the key has no subscriber. */
+  private static @Nullable ByteString findCommonPrefix(Run key) {
+    return listSummaries(key).stream()
+        .filter(summary -> summary.getSubscriberCount() > 0)
+        .map(BucketSummary::getCommonPrefix)
+        .reduce(Subscribers::computeCommonPrefix)
+        .orElse(null);
+  }
+
+  private static ByteString computeCommonPrefix(ByteString first, ByteString second) {
+    int length = Arrays.mismatch(first.toByteArray(), second.toByteArray());
+    return length < 0 ? first : first.substring(0, length);
   }
 
   private static BucketSummary summarizeBucket(int bucket, SubscriberBucket item) {
@@ -93,6 +121,12 @@ public final class Subscribers {
         .setReceiverCount(item.getReceiversCount())
         .setSubscriberCount(subscriberCount)
         .setMinPosition(minPosition)
+        .setCommonPrefix(
+            item.getReceiversList().stream()
+                .filter(receiver -> !receiver.hasEnd())
+                .map(receiver -> receiver.getMember().getRunIdBytes())
+                .reduce(Subscribers::computeCommonPrefix)
+                .orElse(ByteString.EMPTY))
         .build();
   }
 

@@ -210,7 +210,11 @@ public final class KeyMessages {
             .setKey(step.getAddress())
             .setTargetInstanceId(step.getAddress().getInstanceId())
             .setDeliveryStamp(run.record.getDeliveryStamp());
-    return Command.newBuilder().setRunId(step.getReceiverId()).setSend(send).build();
+    return Command.newBuilder()
+        .setRunId(step.getReceiverId())
+        .setSend(send)
+        .setCallerPrefix(entry.getCallerPrefix())
+        .build();
   }
 
   private static void completeSendStep(Run run, CommandResult result, LogContext context) {
@@ -252,6 +256,7 @@ public final class KeyMessages {
     HistoryEntry.Builder entry = run.history.getOpenDelivery().toBuilder();
     entry
         .getSendEventBuilder()
+        .clearCallerPrefix()
         .setResult(result)
         .setRunId(answer.getKey().getRunId())
         .setSequence(answer.getSequence());

@@ -3,6 +3,7 @@ package dev.mailrun.engine.send;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_KEY_MOVED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_KEY_NOT_FOUND;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
 
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandTarget;
@@ -25,6 +26,7 @@ import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.protocol.KeyAnswer;
 import dev.mailrun.protocol.KeyRoute;
 import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.Prefixes;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,17 @@ final class KeySends {
       Results.create(RESULT_CODE_KEY_NOT_FOUND, "No run holds the key or subscribes to it");
   private static final CommandResult NOT_HELD =
       Results.create(RESULT_CODE_KEY_MOVED, "The run does not hold the key");
+
+  /**
+   * Its empty {@link KeyAnswer} tells an outbox that the denial does not concern the node's token.
+   */
+  private static final CommandResult OUTSIDE_PREFIX =
+      Results.create(
+              RESULT_CODE_PERMISSION_DENIED,
+              "The key's last holder, or a subscriber, is outside the prefix of the access token")
+          .toBuilder()
+          .setKey(KeyAnswer.getDefaultInstance())
+          .build();
 
   private KeySends() {}
 
@@ -82,7 +95,8 @@ final class KeySends {
 
   static Outcome applyToKey(Run key, Command command, LogContext context) {
     SendEvent send = command.getSend();
-    CommandResult answer = key.isKey() ? checkRoute(key, send) : KeyRecords.ID_IN_USE;
+    CommandResult answer =
+        key.isKey() ? checkRoute(key, send, command.getCallerPrefix()) : KeyRecords.ID_IN_USE;
     if (answer != null) {
       return Outcome.unchanged(answer);
     }
@@ -98,7 +112,7 @@ final class KeySends {
   }
 
   /** Returns the answer to {@code send}, or null if the key is to queue it. */
-  private static @Nullable CommandResult checkRoute(Run key, SendEvent send) {
+  private static @Nullable CommandResult checkRoute(Run key, SendEvent send, String prefix) {
     KeyAddress address = send.getKey();
     KeyReference original = KeyReferences.findReference(key, send.getReferenceId());
     KeyRoute route = KeyRecords.findRoute(key, original);
@@ -106,11 +120,20 @@ final class KeySends {
         !route.hasRun()
             || (route.getRun().getInstanceId() == address.getInstanceId()
                 && route.getRun().getClaimId() == address.getClaimId());
+    if (route.hasRun() && !Prefixes.matchesId(prefix, route.getRun().getRunId())) {
+      // An earlier attempt may have been buffered, and then have reached that run.
+      return original == null
+          ? OUTSIDE_PREFIX
+          : describeDuplicate(key, send, original.toBuilder().clearRun().build());
+    }
     if (original != null && hasAskedRun) {
       return describeDuplicate(key, send, original);
     }
     if (!hasAskedRun || route.getEpoch() != address.getEpoch()) {
       return createRedirection(route);
+    }
+    if (!Subscribers.matchPrefix(key, prefix)) {
+      return OUTSIDE_PREFIX;
     }
     return address.getBuffer() || Subscribers.countSubscribers(key) > 0 ? null : KEY_NOT_FOUND;
   }

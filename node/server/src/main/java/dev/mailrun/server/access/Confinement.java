@@ -193,13 +193,24 @@ public final class Confinement {
         : Results.toQueryResult(createDenial(prefix, ""));
   }
 
-  /** Does the same for the answer of a key to a send. */
-  public static CommandResult restrictResult(String prefix, CommandResult result) {
-    if (!allowsOptional(prefix, result.getKey().getRoute().getRun().getRunId())) {
-      return createDenial(prefix, "");
+  /**
+   * Returns {@code command} with {@code prefix} in a send to a key, which only the key can check.
+   */
+  public static Command restrictCommand(String prefix, Command command) {
+    if (prefix.isEmpty()) {
+      return command;
     }
-    return allowsOptional(prefix, result.getKey().getRunId())
-        ? result
-        : result.toBuilder().setKey(result.getKey().toBuilder().clearRunId()).build();
+    Command.Builder restricted =
+        command.toBuilder().setCallerPrefix(command.getSend().hasKey() ? prefix : "");
+    for (int index = 0; index < command.getCommit().getEntriesCount(); index++) {
+      if (!command.getCommit().getEntries(index).getSendEvent().getKey().isEmpty()) {
+        restricted
+            .getCommitBuilder()
+            .getEntriesBuilder(index)
+            .getSendEventBuilder()
+            .setCallerPrefix(prefix);
+      }
+    }
+    return restricted.build();
   }
 }

@@ -29,7 +29,7 @@ final class RunAccess {
     String prefix = exchange.getPrefix();
     CommandResult denial = Confinement.checkCommand(prefix, command);
     if (denial == null) {
-      runs.submit(addPrefix(prefix, command), callback);
+      runs.submit(Confinement.restrictCommand(prefix, command), callback);
     } else {
       getLoop().execute(() -> callback.accept(denial));
     }
@@ -47,7 +47,7 @@ final class RunAccess {
     for (int index = 0; index < sends.size(); index++) {
       CommandResult denial = Confinement.checkCommand(prefix, sends.get(index));
       if (denial == null) {
-        allowedSends.add(addPrefix(prefix, sends.get(index)));
+        allowedSends.add(Confinement.restrictCommand(prefix, sends.get(index)));
       } else {
         denialsByIndex.put(index, denial);
       }
@@ -59,13 +59,6 @@ final class RunAccess {
           denialsByIndex.forEach(allResults::add);
           callback.accept(allResults);
         });
-  }
-
-  /** Only the leaders can check the run to which a key leads. */
-  private static Command addPrefix(String prefix, Command command) {
-    return prefix.isEmpty() || !command.getSend().hasKey()
-        ? command
-        : command.toBuilder().setCallerPrefix(prefix).build();
   }
 
   /** See {@link RunService#query}. */

@@ -159,10 +159,13 @@ final class OutboxService extends DueIndexService {
     }
   }
 
-  /** A denial concerns this node's token, which differs between nodes while it is replaced. */
+  /**
+   * Unless a key gives it, a denial concerns this node's token, which differs between nodes while
+   * it is replaced.
+   */
   private static boolean isFinal(CommandResult answer) {
     return !Results.isRetryable(answer)
         && answer.getCode() != ResultCode.RESULT_CODE_UNAUTHENTICATED
-        && answer.getCode() != ResultCode.RESULT_CODE_PERMISSION_DENIED;
+        && (answer.getCode() != ResultCode.RESULT_CODE_PERMISSION_DENIED || answer.hasKey());
   }
 }

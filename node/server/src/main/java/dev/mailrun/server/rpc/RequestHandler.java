@@ -176,15 +176,8 @@ public final class RequestHandler {
 
     Command marked = session.hasEarlierCodec() ? CodecMarks.markCommand(command) : command;
     marked = setDoubt(setTokenName(session, marked), session.getDoubtMillis(request));
-    String prefix = session.getPrefix(command);
-    return prefix.isEmpty()
-        ? submitToLeader(session, leadership, marked, request.hasDoubtMs(), callback)
-        : submitToLeader(
-            session,
-            leadership,
-            marked.toBuilder().clearCallerPrefix().build(),
-            request.hasDoubtMs(),
-            result -> callback.accept(Confinement.restrictResult(prefix, result)));
+    marked = Confinement.restrictCommand(session.getPrefix(command), marked);
+    return submitToLeader(session, leadership, marked, request.hasDoubtMs(), callback);
   }
 
   private Command setDoubt(Command command, long doubtMillis) {

@@ -35,6 +35,7 @@ class ConfinementTest {
           Command.token_name Command.caller_prefix StartRun.labels SendEvent.name SendEvent.reference_id
           SendEvent.earlier_reference_id CancelRun.reason TerminateRun.reason ResendDeadLetter.name
           ResendDeadLetter.reference_id UnreadEventPolicy.discarded_names StepEntry.name WaitEntry.names
+          SendEventEntry.caller_prefix
           WaitEntry.retried_step StartChildEntry.labels SendEventEntry.name PermitRequest.step_name
           FailTask.crashed_build_id BuildRecord.build_id BuildRecord.change_ids GetReply.reference_id
           FindKeyRoutes.reference_ids ListRuns.labels ListRuns.waiting_for ListRuns.failure_type
