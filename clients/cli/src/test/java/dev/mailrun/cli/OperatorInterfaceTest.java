@@ -412,6 +412,11 @@ class OperatorInterfaceTest {
     contract.check(http.post("/v1/cluster/nodes/node1/drain", ""), 409);
     contract.check(http.post("/v1/cluster/nodes/missing/remove", ""), 404);
     contract.check(http.post("/v1/cluster/partitions/1/recover", ""), 409);
+    TestHttp.Reply refusal =
+        http.post("/v1/cluster/partitions/1/recover", "{\"acceptDataLoss\": true}");
+    contract.check(refusal, 400);
+    assertThat(refusal.text()).contains("query parameters [acceptDataLoss, lost]");
+    contract.check(http.post("/v1/cluster/timeouts/release", "{\"dryRun\": true}"), 400);
     checkBackupOperations(contract);
     assertThat(contract.getUncheckedOperations()).isEmpty();
   }

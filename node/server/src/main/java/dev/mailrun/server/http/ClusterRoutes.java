@@ -49,11 +49,13 @@ final class ClusterRoutes {
         Route.of(POST, "/v1/cluster/init", Permission.ADMIN, this::initializeCluster),
         Route.of(POST, "/v1/cluster/settings", Permission.ADMIN, this::changeSettings),
         Route.of(POST, "/v1/cluster/placement", Permission.ADMIN, this::changePlacement),
-        Route.of(POST, "/v1/cluster/correct-time", Permission.ADMIN, this::correctTime),
+        Route.of(POST, "/v1/cluster/correct-time", Permission.ADMIN, this::correctTime)
+            .withoutBody(),
         createHoldRoute("hold", true),
         createHoldRoute("release", false),
         Route.of(PUT, "/v1/cluster/versions/{changeId}", Permission.ADMIN, this::chooseVersion),
-        Route.of(DELETE, "/v1/cluster/versions", Permission.ADMIN, this::endRestoredState),
+        Route.of(DELETE, "/v1/cluster/versions", Permission.ADMIN, this::endRestoredState)
+            .withoutBody(),
         createIntentRoute("drain", NodeIntent.NODE_INTENT_DRAIN),
         createIntentRoute("remove", NodeIntent.NODE_INTENT_REMOVE),
         createIntentRoute("activate", NodeIntent.NODE_INTENT_SERVE),
@@ -62,7 +64,8 @@ final class ClusterRoutes {
                 "/v1/cluster/partitions/{id}/recover",
                 Permission.ADMIN,
                 this::recoverPartition)
-            .withQueryParameters("acceptDataLoss", "lost"));
+            .withQueryParameters("acceptDataLoss", "lost")
+            .withoutBody());
   }
 
   private void showStatus(Exchange exchange) {
@@ -152,22 +155,24 @@ final class ClusterRoutes {
             .setChanges(ClusterSettings.newBuilder().setTimeoutsHeld(held))
             .build();
     return Route.of(
-        POST,
-        "/v1/cluster/timeouts/" + action,
-        Permission.ADMIN,
-        exchange -> execute(exchange, AdminRequest.newBuilder().setChangeSettings(change)));
+            POST,
+            "/v1/cluster/timeouts/" + action,
+            Permission.ADMIN,
+            exchange -> execute(exchange, AdminRequest.newBuilder().setChangeSettings(change)))
+        .withoutBody();
   }
 
   private Route createIntentRoute(String action, NodeIntent intent) {
     return Route.of(
-        POST,
-        "/v1/cluster/nodes/{node}/" + action,
-        Permission.ADMIN,
-        exchange -> {
-          String node = exchange.getPathParameter("{node}");
-          var setIntent = SetIntentRequest.newBuilder().setNode(node).setIntent(intent);
-          execute(exchange, AdminRequest.newBuilder().setSetIntent(setIntent));
-        });
+            POST,
+            "/v1/cluster/nodes/{node}/" + action,
+            Permission.ADMIN,
+            exchange -> {
+              String node = exchange.getPathParameter("{node}");
+              var setIntent = SetIntentRequest.newBuilder().setNode(node).setIntent(intent);
+              execute(exchange, AdminRequest.newBuilder().setSetIntent(setIntent));
+            })
+        .withoutBody();
   }
 
   private void recoverPartition(Exchange exchange) {

@@ -164,6 +164,19 @@ public final class Exchange {
     return JsonBody.parse(body, List.of(allowedFields));
   }
 
+  /** Accepts no body, or a JSON object without fields. */
+  void checkEmptyBody() {
+    try {
+      parseJsonBody();
+    } catch (Problem e) {
+      throw Problem.invalidArgument(
+          "This route takes no body"
+              + (route.queryParameters().isEmpty()
+                  ? ""
+                  : "; it has the query parameters " + route.queryParameters()));
+    }
+  }
+
   boolean isLongPoll() {
     return getWaitMillis(route.method().equals(HttpMethod.GET) ? "waitMs" : ReplyWaits.PARAMETER)
         > 0;

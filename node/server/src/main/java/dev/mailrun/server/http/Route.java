@@ -63,6 +63,24 @@ public record Route(
         method, segments, permission, true, maxBodyBytes, queryParameters, admission, handler);
   }
 
+  /** Refuses a field in the body, which the handler would not read. */
+  Route withoutBody() {
+    Consumer<Exchange> checkedHandler =
+        exchange -> {
+          exchange.checkEmptyBody();
+          handler.accept(exchange);
+        };
+    return new Route(
+        method,
+        segments,
+        permission,
+        supportsPrefix,
+        maxBodyBytes,
+        queryParameters,
+        admission,
+        checkedHandler);
+  }
+
   Route withAdmission(Consumer<Exchange> check) {
     return new Route(
         method,
