@@ -69,7 +69,7 @@ final class BackupRestoreTest {
     sourceClient = register(connect(source));
     formClusterForRestore();
     targetClient = register(connect(target));
-    assertThat(source.runCommand("cluster", "settings", "--run-retention=90d").exitCode()).isZero();
+    assertThat(source.runCommand("cluster", "settings", "--run-retention=90d", "--erasure-timeout=2h").exitCode()).isZero();
     createIdleRuns(source.getHttp(0));
     JsonNode manifest = backUpUnderLoad();
 
@@ -257,9 +257,9 @@ final class BackupRestoreTest {
   }
 
   @Test
-  void theRestoredClusterKeepsTheLongerRetentionOfTheBackup() {
+  void theRestoredClusterKeepsTheLongerRetentionAndShorterErasureTimeoutOfTheBackup() {
     assertThat(target.runCommand("cluster", "settings").output())
-        .containsPattern("Run retention +90d");
+        .containsPattern("Run retention +90d").containsPattern("Erasure timeout +2h");
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.mailrun.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
@@ -26,6 +28,7 @@ import dev.mailrun.simulator.cluster.NodeBackups;
 import dev.mailrun.simulator.cluster.SimulatedBackup;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
 import dev.mailrun.simulator.cluster.SimulatedNode;
+import dev.mailrun.simulator.erasure.MarkerSearch;
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.fault.FaultSchedule;
 import dev.mailrun.simulator.history.Violation;
@@ -184,11 +187,37 @@ final class ContinuousBackupScenario {
     }
   }
 
+  /** A restore logs only {@code rows}, so an older base must add nothing that has been erased. */
+  private void checkErasedRows(List<RunRow> rows) {
+    List<String> erasedRunIds =
+        rows.stream()
+            .filter(row -> row.getItemKind() == 0)
+            .filter(
+                row -> {
+                  RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
+                  return record.hasErasure() && !record.getErasure().getIsPending();
+                })
+            .map(RunRow::getRunId)
+            .toList();
+    if (erasedRunIds.isEmpty()) {
+      return;
+    }
+    var search = new MarkerSearch(erasedRunIds);
+    rows.stream()
+        .filter(row -> erasedRunIds.contains(row.getRunId()))
+        .forEach(row -> search.searchBytes("item kind " + row.getItemKind(), row.toByteArray()));
+    if (!search.getFindings().isEmpty()) {
+      throw new Violation("backup", "a restore would log erased bytes: " + search.getFindings());
+    }
+    simulation.scenarioCounters.merge("backups.with_erased_runs", 1L, Long::sum);
+  }
+
   private void checkCut(StoredBackup backup, List<RunRow> rows) {
     if (losesData) {
       return;
     }
     BackupChecker.checkDependencies(backup);
+    checkErasedRows(rows);
     BackupName name = backup.getName();
     // A nearly full disk shortens the journal.
     if (backup.getManifest().getPartitionsList().stream()

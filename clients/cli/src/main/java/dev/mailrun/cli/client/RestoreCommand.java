@@ -125,9 +125,9 @@ public final class RestoreCommand extends ClientCommand {
           "failed_precondition",
           "The cluster cannot hold the timeouts and versions of restored runs until every node is upgraded");
     }
-    // The settings are raised before any partition finishes, and are the operator's afterwards.
+    // The settings are merged before any partition finishes, and are the operator's afterwards.
     if (!beginRestore(client, manifest)) {
-      raiseSettings(client, cluster.path("settings"), backupSettings);
+      mergeSettings(client, cluster.path("settings"), backupSettings);
     }
   }
 
@@ -207,13 +207,14 @@ public final class RestoreCommand extends ClientCommand {
     }
   }
 
-  /** Keeps the new cluster from purging runs that the backup's cluster would have retained. */
-  private static void raiseSettings(ApiClient client, JsonNode current, JsonNode backupSettings)
+  /** Keeps the new cluster from purging runs earlier, or erasing bytes later, than the backup's cluster. */
+  private static void mergeSettings(ApiClient client, JsonNode current, JsonNode backupSettings)
       throws IOException, InterruptedException {
 
     ObjectNode changes = ApiClient.createObject();
     for (Map.Entry<String, JsonNode> setting : backupSettings.properties()) {
-      if (setting.getValue().asLong() > current.path(setting.getKey()).asLong()) {
+      long increase = setting.getValue().asLong() - current.path(setting.getKey()).asLong();
+      if (setting.getKey().equals("erasureTimeoutMs") ? increase < 0 : increase > 0) {
         changes.set(setting.getKey(), setting.getValue());
       }
     }
