@@ -13,7 +13,6 @@ import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.HistoryBlocks;
-import dev.mailrun.protocol.Limits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +76,9 @@ public final class Archiver {
     long acknowledgedAt = record.getAcknowledgedAt();
     return Math.max(
         stamp > runTime ? stamp : context.now(),
-        acknowledgedAt == 0 ? 0 : acknowledgedAt + Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS);
+        acknowledgedAt == 0
+            ? 0
+            : acknowledgedAt + Retention.getAcknowledgementRetentionMillis(run, context.policy()));
   }
 
   public static boolean isDue(Run run, LogContext context) {

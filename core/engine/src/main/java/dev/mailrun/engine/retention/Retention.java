@@ -1,5 +1,6 @@
 package dev.mailrun.engine.retention;
 
+import dev.mailrun.engine.archive.ArchiveLedger;
 import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.LogContext;
@@ -218,7 +219,19 @@ public final class Retention {
     long retentionMillis = policy.getRunRetentionMs();
     return Math.max(
         Millis.addSaturated(Math.max(closedAt, run.record.getResentAt()), retentionMillis),
-        acknowledgedAt + Math.min(retentionMillis, Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS));
+        Millis.addSaturated(
+            acknowledgedAt,
+            Math.min(retentionMillis, getAcknowledgementRetentionMillis(run, policy))));
+  }
+
+  /**
+   * Only the record leads an erasure to the labels in the change feed. So it must outlive the
+   * change of an acknowledgement, which can come after the run retention.
+   */
+  static long getAcknowledgementRetentionMillis(Run run, PartitionPolicy policy) {
+    return Math.max(
+        Limits.ACKNOWLEDGEMENT_RETENTION_MILLIS,
+        run.record.getFeedLinksCount() == 0 ? 0 : ArchiveLedger.getHistoryRetentionMillis(policy));
   }
 
   private static boolean hasUnpurgedPayloads(Run run) {

@@ -10,22 +10,29 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.Commands;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.restore.ArchiveBackups;
+import dev.mailrun.protocol.ChangeFilter;
+import dev.mailrun.protocol.ChangeRange;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.EraseRun;
 import dev.mailrun.protocol.EventState;
+import dev.mailrun.protocol.FeedStatus;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.feed.FeedPositions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureTest extends EngineTestBase {
   private static final String SECRET = "Xq7Zk2Vw9";
@@ -143,6 +150,40 @@ class ErasureTest extends EngineTestBase {
     assertThat(partition.getRun("purged").apply(erase).getCode())
         .isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
     assertThat(partition.engine.getFirstErasureTime()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {29, 40})
+  void erasesTheLabelsThatALateAcknowledgementAddsToTheFeed(int ageDays) {
+    run = partition.getRun("labelled");
+    run.start(Commands.createStart("w").addLabels("customer:" + SECRET));
+    run.send("payment", "p1");
+    run.terminate();
+    partition.now += Duration.ofDays(ageDays).toMillis();
+    partition.runBackgroundWork();
+    run.acknowledge(1);
+    partition.now += Duration.ofDays(2).toMillis();
+    partition.runBackgroundWork();
+    assertThat(readFeed()).contains(SECRET);
+
+    erase(EraseRun.newBuilder());
+    partition.runBackgroundWork();
+
+    assertThat(readFeed()).contains("acknowledge").doesNotContain(SECRET);
+  }
+
+  private String readFeed() {
+    partition.beginBatch();
+    FeedStatus status = partition.engine.getFeedStatus();
+    ChangeRange range =
+        ChangeRange.newBuilder()
+            .setStart(FeedPositions.create(status.getMinTime(), 0, 0))
+            .setEnd(status.getEnd())
+            .setFilter(ChangeFilter.newBuilder().setEndSlot(Slots.COUNT))
+            .setMaxCount(100)
+            .setMaxBytes(1 << 20)
+            .build();
+    return partition.engine.createFeedScan(range).readSlice(partition.store).toString();
   }
 
   private void assertRefused(EraseRun.Builder request, String reason) {
