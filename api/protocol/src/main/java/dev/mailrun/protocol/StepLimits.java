@@ -39,4 +39,10 @@ public final class StepLimits {
   public static long computeIntervalNanos(StepLimit limit) {
     return (long) Math.ceil(1e9 / limit.getPerSecond());
   }
+
+  /** Returns whether {@code commit} passes the step for which the run may have had a permit. */
+  public static boolean usesPermit(CommitTask commit) {
+    return commit.getEndCase() != CommitTask.EndCase.END_NOT_SET
+        || !commit.getEntriesList().stream().allMatch(HistoryEntry::hasMarker);
+  }
 }

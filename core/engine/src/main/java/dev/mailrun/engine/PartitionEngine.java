@@ -41,6 +41,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.FeedStatus;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
@@ -161,6 +162,11 @@ public final class PartitionEngine {
   /** Returns the last {@code CommandBatch.recovery_id} in the log. */
   public long getRecoveryId() {
     return state.getChanges().getRecoveryId();
+  }
+
+  /** Returns the last {@code CommandBatch.permit_bounds}. */
+  public PermitBounds getPermitBounds() {
+    return state.getPermitBounds();
   }
 
   /** Describes the change feed after the last entry, which must have state machine version 4. */

@@ -32,6 +32,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.EraseLabels;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.RestoreStep;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SlotRange;
@@ -54,6 +55,7 @@ final class PartitionState implements CommandTarget {
   private Restore restore;
   private BuildLedger builds;
   private LogContext context;
+  private PermitBounds permitBounds;
   private long startedRunCount;
   private int sweptEndSlot;
 
@@ -70,6 +72,7 @@ final class PartitionState implements CommandTarget {
     archive = new ArchiveLedger(slots, stored);
     changes = new ChangeLog(slots, archive, stored, cache.getStore());
     erasures = new ErasureLedger(stored);
+    permitBounds = stored.getPermitBounds();
     builds = migration.openBuilds(stored);
     openParts(stored, migration.openClock(stored));
   }
@@ -118,6 +121,9 @@ final class PartitionState implements CommandTarget {
       switchVersion(batch, policy);
     }
     restore.recordPolicy(policy);
+    if (batch.hasPermitBounds()) {
+      permitBounds = batch.getPermitBounds();
+    }
     if (context.rules().recordsChanges()) {
       changes.beginEntry(batch, Policies.getForkCount(policy), context);
     }
@@ -160,6 +166,9 @@ final class PartitionState implements CommandTarget {
             .setSweptEndSlot(sweptEndSlot)
             .setFirstErasureTime(erasures.getFirstTime())
             .setHoldReleasedAt(context.holdReleasedAt());
+    if (permitBounds.getSerializedSize() > 0) {
+      metadata.setPermitBounds(permitBounds);
+    }
     context.clock().writeTo(metadata);
     context.deliveries().writeTo(metadata);
     context.upgrader().writeTo(metadata);
@@ -195,6 +204,10 @@ final class PartitionState implements CommandTarget {
 
   ArchiveLedger getArchive() {
     return archive;
+  }
+
+  PermitBounds getPermitBounds() {
+    return permitBounds;
   }
 
   ErasureLedger getErasures() {

@@ -24,6 +24,7 @@ import dev.mailrun.engine.query.QueryHandler;
 import dev.mailrun.engine.query.ReadChangesHandler;
 import dev.mailrun.engine.query.ReadHistoryHandler;
 import dev.mailrun.engine.query.ReadKeyReferencesHandler;
+import dev.mailrun.engine.query.RenewPermitsHandler;
 import dev.mailrun.engine.query.RunQueryHandler;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
@@ -55,6 +56,7 @@ public final class QueryHandlers {
       case FIND_KEY_ROUTES -> new FindKeyRoutesHandler();
       case DESCRIBE_KEY -> new DescribeKeyHandler();
       case ACQUIRE_PERMITS -> new AcquirePermitsHandler();
+      case RENEW_PERMITS -> new RenewPermitsHandler();
       case READ_CHANGES -> new ReadChangesHandler();
       case KIND_NOT_SET -> null;
     };

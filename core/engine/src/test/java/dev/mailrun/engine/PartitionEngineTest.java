@@ -12,6 +12,8 @@ import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
@@ -145,5 +147,21 @@ class PartitionEngineTest {
 
   private boolean isLoaded(String runId) {
     return partition.callPinned(runId, RunHandle::isLoaded);
+  }
+
+  @Test
+  void upperHalfOfASplitInheritsThePermitBounds() {
+    PermitBounds bounds = PermitBounds.newBuilder().setValidityNanos(1).build();
+    partition.engine.beginBatch(
+        CommandBatch.newBuilder()
+            .setEarliest(partition.now)
+            .setLatest(partition.now)
+            .setPermitBounds(bounds)
+            .build());
+    partition.beginBatch();
+
+    partition.restart(new SlotRange(Slots.COUNT / 2, Slots.COUNT));
+
+    assertThat(partition.engine.getPermitBounds()).isEqualTo(bounds);
   }
 }

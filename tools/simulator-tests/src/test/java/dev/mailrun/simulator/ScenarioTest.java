@@ -1,5 +1,6 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.testing.ExpectedToFail;
 import static dev.mailrun.simulator.SimulationTest.runSeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -76,5 +77,13 @@ class ScenarioTest {
 
     assertThat(LongStream.range(-7, Scenario.values().length - 7).mapToObj(command::getScenario))
         .containsExactlyInAnyOrder(Scenario.values());
+  }
+
+  @Test
+  @ExpectedToFail(reason = "journal/step-limits.md#changes-of-leaders", messagePattern = "of the rate")
+  void atMostOnceStepsUse90PercentOfTheirRateAcrossRegions() {
+    Map<String, Long> counters = Simulation.run(Scenario.LIMIT_REGIONS, 5_006, null).counters();
+
+    assertThat(counters.get("limits.used_percent")).as("percent of the rate").isGreaterThanOrEqualTo(90);
   }
 }

@@ -50,6 +50,7 @@ class SimulationTest {
     planSeeds(Scenario.ERASURE, 16);
     planSeeds(Scenario.LIMITS, 12);
     planSeeds(Scenario.LIMIT_QUEUE, 6);
+    planSeeds(Scenario.LIMIT_OUTAGE, 3);
     planSeeds(Scenario.PREFIXES, 4);
     planSeeds(Scenario.LIMIT_REGIONS, 2);
     planSeeds(Scenario.LIMIT_SLOW_LINK, 4);

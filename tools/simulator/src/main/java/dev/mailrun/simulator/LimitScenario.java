@@ -9,6 +9,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.sdk.internal.codec.Payloads;
@@ -32,6 +33,7 @@ import dev.mailrun.simulator.workload.Operator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,7 +81,10 @@ final class LimitScenario {
     OWN_LIMIT,
     CANCELLED,
     TERMINATED,
-    LONG_HISTORY
+    LONG_HISTORY,
+
+    /** Only {@link #loseMajorityOfRuns} starts it. */
+    LONG_STEP
   }
 
   private final Simulation simulation;
@@ -109,6 +114,13 @@ final class LimitScenario {
     runScript(simulation, LimitScenario::serveQueue);
   }
 
+  /**
+   * Attempts go on for longer than a lease of their permits while their partition has no leader.
+   */
+  static void runWithUnavailablePartition(Simulation simulation) {
+    runScript(simulation, LimitScenario::loseMajorityOfRuns);
+  }
+
   /** The leaders and the workers are in any regions. */
   static void runAcrossRegions(Simulation simulation) {
     runScript(
@@ -117,7 +129,7 @@ final class LimitScenario {
           for (ThreadedWorker worker : scenario.workers) {
             worker.getMachine().setRegionIndex(scenario.random.nextInt(REGION_NAMES.size()));
           }
-          scenario.serveDistantQueue(0.8);
+          scenario.serveDistantQueue(0.9, 0.8);
         });
   }
 
@@ -133,12 +145,15 @@ final class LimitScenario {
           int millis = scenario.random.nextInt(200, 300);
           Latency latency = Latency.ofMillis(millis, millis);
           scenario.workers.forEach(worker -> worker.getMachine().setExtraNetworkLatency(latency));
-          scenario.serveDistantQueue(0.6);
+          scenario.serveDistantQueue(0.6, 0.6);
         });
   }
 
-  /** A single run starts its step, and then a queue uses {@code minShare} of the rate. */
-  private void serveDistantQueue(double minShare) {
+  /**
+   * A single run starts its step, and then a queue uses {@code minShare} of the rate. The permit of
+   * an at-most-once step must also last for the commit of its start.
+   */
+  private void serveDistantQueue(double minShare, double minAtMostOnceShare) {
     simulation.waitUntilReplicasConverge();
     Kind kind = random.nextBoolean() ? Kind.RATE : Kind.AT_MOST_ONCE;
     startRun("single", kind);
@@ -154,9 +169,11 @@ final class LimitScenario {
     double expectedCount = duration.toSeconds() * requireNonNull(RATE.rateLimit()).perSecond();
     long percent = Math.round(100 * (startedRunIds.size() - initialCount) / expectedCount);
     simulation.scenarioCounters.put("limits.used_percent", percent);
-    if (percent < 100 * minShare) {
+    if (percent < 100 * (kind == Kind.RATE ? minShare : minAtMostOnceShare)) {
       throw new Violation("limits", kind + " steps used only " + percent + "% of the rate");
     }
+    // New leaders then inherit the bounds of these permits.
+    simulation.cluster.addNode();
     waitUntilRunsClose(simulation.cluster, operator);
   }
 
@@ -173,7 +190,11 @@ final class LimitScenario {
   }
 
   private void serveQueue() {
-    simulation.waitUntilReplicasConverge();
+    // Partitions then split and change their leaders while the queue is served.
+    if (random.nextBoolean()) {
+      simulation.waitUntilReplicasConverge();
+      simulation.cluster.addNode();
+    }
     scheduler.runFor(Duration.ofSeconds(1));
     for (int index = 0; index < 2 * RUN_COUNT; index++) {
       startRun("limited-" + index, Kind.RATE);
@@ -201,12 +222,54 @@ final class LimitScenario {
     }
   }
 
+  private void loseMajorityOfRuns() {
+    simulation.waitUntilReplicasConverge();
+    StepOptions.ConcurrencyLimit limit = requireNonNull(CONCURRENCY.concurrencyLimit());
+    List<SimulatedNode> limitNodes = listReplicaNodes(limit.name());
+    int majorityCount = limitNodes.size() / 2 + 1;
+    List<SimulatedNode> lostNodes = List.of();
+    for (int index = 0; kindsByRunId.size() < limit.count() && index < 10 * RUN_COUNT; index++) {
+      List<SimulatedNode> nodes = listReplicaNodes("long-" + index);
+      List<SimulatedNode> majority =
+          nodes.stream()
+              .sorted(Comparator.comparing(limitNodes::contains))
+              .limit(majorityCount)
+              .toList();
+      if (lostNodes.isEmpty()
+          && majority.stream().filter(limitNodes::contains).count() < majorityCount) {
+        lostNodes = majority;
+      }
+      if (majority.equals(lostNodes)) {
+        startRun("long-" + index, Kind.LONG_STEP);
+      }
+    }
+    simulation.cluster.waitUntil(
+        "the long steps have started", () -> startedRunIds.size() == kindsByRunId.size(), TIMEOUT);
+    for (int index = 0; index < 20; index++) {
+      startRun("limited-" + index, Kind.BOTH_LIMITS);
+    }
+    lostNodes.forEach(SimulatedNode::kill);
+    simulation.scenarioCounters.put("limits.outages", lostNodes.isEmpty() ? 0L : 1L);
+    scheduler.runFor(LONG_STEP_DURATION);
+    lostNodes.forEach(SimulatedNode::start);
+    waitUntilRunsClose(simulation.cluster, operator);
+  }
+
+  private List<SimulatedNode> listReplicaNodes(String runId) {
+    int slot = Slots.computeSlot(runId);
+    return simulation.cluster.getNodes().stream()
+        .filter(
+            node ->
+                node.listReplicas().stream().anyMatch(replica -> replica.slots().contains(slot)))
+        .toList();
+  }
+
   private void injectFaults() {
     simulation.cluster.addWorker(List.of(defineWorkflow(PARALLEL_WORKFLOW, checker, null)));
     var delay = new Latency(0, FAULT_PERIOD.toNanos());
     for (int index = 0; index < RUN_COUNT; index++) {
       String runId = "limited-" + index;
-      Kind kind = Kind.values()[index % Kind.values().length];
+      Kind kind = Kind.values()[index % Kind.LONG_STEP.ordinal()];
       startRun(runId, kind);
       Command.Builder stop = Command.newBuilder().setRunId(runId);
       if (kind == Kind.CANCELLED) {
@@ -344,7 +407,7 @@ final class LimitScenario {
   private static List<StepOptions> listOptions(Kind kind, String runId) {
     return switch (kind) {
       case RATE, RETRIED, LONG_HISTORY -> List.of(RATE);
-      case CONCURRENCY, TERMINATED -> List.of(CONCURRENCY);
+      case CONCURRENCY, TERMINATED, LONG_STEP -> List.of(CONCURRENCY);
       case BOTH_LIMITS -> List.of(RATE.withConcurrencyLimit("carrier", 4));
       case AT_MOST_ONCE -> List.of(RATE.atMostOnce());
       case PARALLEL ->
@@ -384,7 +447,8 @@ final class LimitScenario {
           startedRunIds.add(runId);
           try {
             if (worker != null && options.concurrencyLimit() != null) {
-              boolean isLong = kind == Kind.CONCURRENCY && random.nextInt(4) == 0;
+              boolean isLong =
+                  kind == Kind.LONG_STEP || (kind == Kind.CONCURRENCY && random.nextInt(4) == 0);
               worker.sleep(isLong ? LONG_STEP_DURATION : STEP_DURATION.draw(random));
             }
           } finally {

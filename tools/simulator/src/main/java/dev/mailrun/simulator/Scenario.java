@@ -81,6 +81,7 @@ enum Scenario {
   ERASURE(ErasureScenario::run, ErasureScenario::drawShape),
   LIMITS(LimitScenario::runWithFaults),
   LIMIT_QUEUE(LimitScenario::runQueue),
+  LIMIT_OUTAGE(LimitScenario::runWithUnavailablePartition, ClusterShape::drawLarge),
   LIMIT_REGIONS(LimitScenario::runAcrossRegions, RegionScenarios::drawThreeReplicas),
   LIMIT_SLOW_LINK(LimitScenario::runOnSlowLink),
   RESTORE(RestoreScenario::run),

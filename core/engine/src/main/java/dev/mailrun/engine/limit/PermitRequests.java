@@ -5,7 +5,6 @@ import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.CommitTask;
-import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.StepFailures;
@@ -50,7 +49,7 @@ public final class PermitRequests {
     if (!record.hasPermitRequest() && !commit.hasPermitRequest()) {
       return;
     }
-    if (usesPermit(commit)) {
+    if (StepLimits.usesPermit(commit)) {
       record.clearPermitRequest().setDispatchAt(now);
     }
     if (commit.hasPermitRequest()) {
@@ -63,15 +62,9 @@ public final class PermitRequests {
     }
   }
 
-  /** Returns whether {@code commit} passes the step for which the run may have had a permit. */
-  public static boolean usesPermit(CommitTask commit) {
-    return commit.getEndCase() != CommitTask.EndCase.END_NOT_SET
-        || !commit.getEntriesList().stream().allMatch(HistoryEntry::hasMarker);
-  }
-
   /** Returns whether the task of {@code commit} has left a permit unused, if it had one. */
   public static boolean returnsPermit(CommitTask commit) {
-    return (commit.hasPermitRequest() && !usesPermit(commit))
+    return (commit.hasPermitRequest() && !StepLimits.usesPermit(commit))
         || commit.getEntriesList().stream()
             .map(entry -> entry.getStep().getFailure().getType())
             .anyMatch(StepFailures.WITHDRAWAL_TYPE::equals);

@@ -5,7 +5,11 @@ import dev.mailrun.protocol.Query;
 
 /** Everything that a node knows about one kind of query. A handler has no state. */
 public sealed interface QueryHandler
-    permits RunQueryHandler, ListingHandler, AcquirePermitsHandler, ReadChangesHandler {
+    permits RunQueryHandler,
+        ListingHandler,
+        AcquirePermitsHandler,
+        RenewPermitsHandler,
+        ReadChangesHandler {
   default Permission getPermission() {
     return Permission.READ;
   }

@@ -139,6 +139,9 @@ public final class Confinement {
           FIND_KEY_ROUTES,
           DESCRIBE_KEY ->
           allowsId(query.getRunId());
+      case RENEW_PERMITS ->
+          allowsId(query.getRunId())
+              && allowsOptionalName(query.getRenewPermits().getLimit().getName());
       case LIST_RUNS, SEARCH_RUNS -> allowsOptionalName(Queries.getRunFilter(query).getWorkflow());
       // restrictQuery filters these.
       case LIST_DEAD_LETTERS, SEARCH_DEAD_LETTERS, READ_CHANGES -> true;

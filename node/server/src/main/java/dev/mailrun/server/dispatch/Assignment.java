@@ -9,6 +9,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.Permit;
+import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.protocol.TaskToken;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +133,7 @@ final class Assignment {
     }
     if (PermitRequests.returnsPermit(commit)) {
       permitReturnNanos = OptionalLong.of(nowNanos);
-    } else if (PermitRequests.usesPermit(commit)) {
+    } else if (StepLimits.usesPermit(commit)) {
       ratePermit = null;
     }
   }

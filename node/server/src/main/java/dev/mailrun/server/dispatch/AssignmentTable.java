@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.engine.cache.RunHandle;
-import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.engine.task.RepeatedCommits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -19,6 +18,7 @@ import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
@@ -207,7 +207,7 @@ final class AssignmentTable {
       assignment.trackRatePermit(command.getCommit(), getNanoTime());
       CommitSummary commit = CommitSummary.of(worker, request);
       boolean usesPermits =
-          assignment.heldPermits != null && PermitRequests.usesPermit(command.getCommit());
+          assignment.heldPermits != null && StepLimits.usesPermit(command.getCommit());
       leadership.submit(
           FailureCommands.addDecodeFailureBuild(command, worker.hello),
           assignment.isExpedited(command, getNanoTime()),

@@ -22,6 +22,7 @@ import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.server.environment.WorkflowMetrics;
+import dev.mailrun.server.limit.SparePermits;
 import dev.mailrun.server.partition.CommandRouter;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
@@ -62,6 +63,7 @@ public final class Dispatcher {
   private final WorkflowMetrics workflowMetrics;
   private final TurnScheduler turns;
   private final ReconnectPeriod reconnectPeriod;
+  private final SparePermits sparePermits = new SparePermits();
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
 
   /** The pools that have had assignments lately. Only they take part in turns. */
@@ -185,6 +187,7 @@ public final class Dispatcher {
             this::activatePool,
             this::listInstanceIds,
             () -> requireNonNull(router),
+            sparePermits,
             () -> partitionsById.remove(partitionId));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);

@@ -17,6 +17,7 @@ import dev.mailrun.server.limit.LimitScans;
 import dev.mailrun.server.limit.PermitClient;
 import dev.mailrun.server.limit.PermitTiming;
 import dev.mailrun.server.limit.QueuedRun;
+import dev.mailrun.server.limit.SparePermits;
 import dev.mailrun.server.partition.CommandRouter;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.PartitionContext;
@@ -48,6 +49,7 @@ final class LimitDispatcher {
   private static final int MIN_HEAD_CAPACITY = 16;
   private static final long DISCOVERY_PERIOD_NANOS = SECONDS.toNanos(1);
 
+  final SparePermits sparePermits;
   private final Leadership leadership;
   private final TaskRouter router;
   private final AssignmentTable assignments;
@@ -70,7 +72,9 @@ final class LimitDispatcher {
       TaskRouter router,
       AssignmentTable assignments,
       Function<String, @Nullable WorkerPool> poolsByWorkflow,
-      Supplier<CommandRouter> commandRouter) {
+      Supplier<CommandRouter> commandRouter,
+      SparePermits sparePermits) {
+    this.sparePermits = sparePermits;
     this.leadership = router.leadership();
     this.router = router;
     this.assignments = assignments;

@@ -103,6 +103,7 @@ final class LimitQueue {
     if (client == null) {
       workflow = run.getWorkflow();
       client = dispatcher.createClient(name, limit, this::requestPoll);
+      client.adoptPermits(dispatcher.sparePermits, name);
     }
     // After a correction of cluster time, the request may seem to be from the future.
     client.recordValue(limit, Math.min(request.getRequestedAt(), leadership.getClusterTime()));
@@ -266,5 +267,8 @@ final class LimitQueue {
     cancelTimer();
     waiters.values().forEach(waiter -> waiter.run.unpin());
     waiters.clear();
+    if (client != null) {
+      client.close(dispatcher.sparePermits, name);
+    }
   }
 }

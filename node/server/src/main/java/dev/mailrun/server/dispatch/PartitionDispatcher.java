@@ -9,6 +9,7 @@ import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.limit.PermitIssuer;
+import dev.mailrun.server.limit.SparePermits;
 import dev.mailrun.server.partition.CommandRouter;
 import dev.mailrun.server.partition.Leadership;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ final class PartitionDispatcher implements Leadership.Service {
       Function<String, WorkerPool> poolsByWorkflow,
       BuildTracker.AttachedWorkers attachedWorkers,
       Supplier<CommandRouter> commandRouter,
+      SparePermits sparePermits,
       Runnable onEnd) {
     this.leadership = leadership;
     this.router =
@@ -58,7 +60,8 @@ final class PartitionDispatcher implements Leadership.Service {
     this.builds = new BuildTracker(leadership, attachedWorkers);
     this.assignments =
         new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
-    this.limits = new LimitDispatcher(router, assignments, this::findPool, commandRouter);
+    this.limits =
+        new LimitDispatcher(router, assignments, this::findPool, commandRouter, sparePermits);
     this.issuer = new PermitIssuer(leadership);
     this.onEnd = onEnd;
     this.policy = leadership.getEngine().getPolicy();

@@ -175,4 +175,8 @@ public final class WorkerSession {
   private long getCreditBytes() {
     return creditBytes - totalUsage.reservedBytes;
   }
+
+  public long getInstanceId() {
+    return hello.getInstanceId();
+  }
 }

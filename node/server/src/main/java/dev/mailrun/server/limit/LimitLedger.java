@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  * knows neither, and so issues nothing until those of its predecessors have passed or are renewed.
  */
 final class LimitLedger {
-  /** How far ahead start times are issued, so that requesters need few round trips. */
-  private static final long MIN_HORIZON_NANOS = MILLISECONDS.toNanos(250);
+  /**
+   * How far ahead start times are issued, so that requesters need few round trips. A change of the
+   * leader loses up to this much of the rate.
+   */
+  static final long MIN_HORIZON_NANOS = MILLISECONDS.toNanos(150);
 
-  /** The horizon for the most distant requesters. A new leader must assume it. */
+  /** The horizon for the most distant requesters. */
   static final long MAX_HORIZON_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long HORIZON_MARGIN_NANOS = MILLISECONDS.toNanos(50);
@@ -77,6 +80,7 @@ final class LimitLedger {
 
   private final Map<String, Requester> requestersById = new LinkedHashMap<>();
   private final long leadershipStartNanos;
+  private final LoggedBounds bounds;
   private final StartSchedule schedule;
   private final PermitValidity validity = new PermitValidity();
   private StepLimit limit;
@@ -91,11 +95,14 @@ final class LimitLedger {
   private long issuedCountAtSecondStart;
   private long issuedInLastSecond;
 
-  LimitLedger(StepLimit limit, long leadershipStartNanos) {
+  LimitLedger(StepLimit limit, long leadershipStartNanos, LoggedBounds bounds) {
+    this.bounds = bounds;
     this.limit = limit;
     this.leadershipStartNanos = leadershipStartNanos;
     this.secondStartNanos = leadershipStartNanos;
-    this.schedule = new StartSchedule(leadershipStartNanos + MAX_HORIZON_NANOS);
+    this.schedule =
+        new StartSchedule(
+            leadershipStartNanos + bounds.inheritedHorizonNanos, bounds.inheritedValidityNanos);
   }
 
   /** Opens {@code request}, which a later {@link #issuePermits} answers. */
@@ -139,6 +146,9 @@ final class LimitLedger {
       roundTripNanos =
           Math.clamp(requester.request.getRoundTripNanos(), roundTripNanos, MAX_HORIZON_NANOS / 2);
     }
+    if (!limit.hasCount() && requestersById.values().stream().anyMatch(Requester::needsPermit)) {
+      bounds.requestBounds(getRequiredHorizonNanos(), validity.getValidityNanos(), nowNanos);
+    }
     if (nowNanos - secondStartNanos >= SECONDS.toNanos(1)) {
       issuedInLastSecond =
           Math.round(
@@ -173,8 +183,12 @@ final class LimitLedger {
         : getNextStartNanos(nowNanos) - getHorizonNanos() + MIN_HORIZON_NANOS / 2;
   }
 
-  /** Covers the round trip of one answer and of the next. */
   private long getHorizonNanos() {
+    return Math.min(getRequiredHorizonNanos(), bounds.getHorizonNanos());
+  }
+
+  /** Covers the round trip of one answer and of the next. */
+  private long getRequiredHorizonNanos() {
     return Math.clamp(
         2 * roundTripNanos + HORIZON_MARGIN_NANOS, MIN_HORIZON_NANOS, MAX_HORIZON_NANOS);
   }
@@ -205,8 +219,10 @@ final class LimitLedger {
       } else {
         long startNanos = getNextStartNanos(nowNanos);
         long validityNanos =
-            validity.chooseValidityNanos(
-                startNanos, StepLimits.computeIntervalNanos(limit), nowNanos);
+            Math.min(
+                bounds.getValidityNanos(),
+                validity.chooseValidityNanos(
+                    startNanos, StepLimits.computeIntervalNanos(limit), nowNanos));
         schedule.addStart(startNanos, validityNanos);
         requester.grant.addValiditiesNanos(validityNanos);
         requester.grant.addStartOffsetsNanos(startNanos - requester.arrivalNanos);

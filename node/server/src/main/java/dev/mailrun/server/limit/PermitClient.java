@@ -32,7 +32,7 @@ public final class PermitClient {
   private static final long REPORT_PERIOD_NANOS = SECONDS.toNanos(1);
 
   /** One permit of a rate limit. */
-  private record Window(long startNanos, long expiryNanos, long validityNanos, StepLimit limit) {
+  record Window(long startNanos, long expiryNanos, long validityNanos, StepLimit limit) {
     Permit.Builder createPermit() {
       return Permit.newBuilder()
           .addLimits(limit)
@@ -183,11 +183,31 @@ public final class PermitClient {
         isPolling()
             ? isOutdated()
             : heldCount > 0 || reportedCount > 0 || isReportDue(waitingCount);
-    if (queueTimes.isEmpty() && !mustReport) {
-      return;
+    if (!queueTimes.isEmpty() || mustReport) {
+      sendRequest(queueTimes, waitingCount);
     }
+  }
+
+  /** Takes over the permits that an earlier queue of this node has left. */
+  public void adoptPermits(SparePermits spares, String queueName) {
+    windows.addAll(spares.takeWindows(queueName, loop.getNanoTime()));
+  }
+
+  /**
+   * Leaves the unused permits of a rate limit in {@code spares}, and withdraws an open request,
+   * which would take more.
+   */
+  public void close(SparePermits spares, String queueName) {
+    spares.putWindows(queueName, windows, loop.getNanoTime());
+    windows.clear();
+    if (!limit.hasCount() && isPolling()) {
+      sendRequest(List.of(), 0);
+    }
+  }
+
+  private void sendRequest(List<Long> queueTimes, long waitingCount) {
+    int heldCount = spareCount + usedCount;
     long sequence = lastRequest.getSequence() + 1;
-    long sendNanos = loop.getNanoTime();
     lastRequest =
         AcquirePermits.newBuilder()
             .setLimit(limit)
@@ -203,13 +223,13 @@ public final class PermitClient {
             .build();
     reportedCount = heldCount;
     unansweredSequences.add(sequence);
-    lastSendNanos = sendNanos;
+    lastSendNanos = loop.getNanoTime();
     router.query(
         Query.newBuilder().setRunId(limit.getName()).setAcquirePermits(lastRequest).build(),
         result -> {
           unansweredSequences.remove(sequence);
           if (result.hasPermitGrant()) {
-            addGrant(result.getPermitGrant(), sendNanos);
+            addGrant(result.getPermitGrant());
           } else {
             retryNanos = loop.getNanoTime() + RETRY_DELAY_NANOS;
           }
@@ -224,7 +244,8 @@ public final class PermitClient {
         : loop.getNanoTime() - lastSendNanos >= REPORT_PERIOD_NANOS;
   }
 
-  private void addGrant(PermitGrant grant, long sendNanos) {
+  private void addGrant(PermitGrant grant) {
+    long sendNanos = grant.getSentNanos();
     if (!hasLease()) {
       lapseCount++;
       spareCount = 0;

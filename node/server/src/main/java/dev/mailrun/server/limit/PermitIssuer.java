@@ -1,6 +1,7 @@
 package dev.mailrun.server.limit;
 
 import dev.mailrun.protocol.AcquirePermits;
+import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.PermitGrant;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
@@ -35,7 +36,7 @@ public final class PermitIssuer {
 
     Entry(String id, StepLimit limit) {
       this.id = id;
-      ledger = new LimitLedger(limit, startNanos);
+      ledger = new LimitLedger(limit, startNanos, bounds);
       removeMeters = leadership.getContext().metrics().addLimit(ledger::getStatus);
     }
 
@@ -63,12 +64,25 @@ public final class PermitIssuer {
   private final Leadership leadership;
   private final EventLoop loop;
   private final long startNanos;
+  private final LoggedBounds bounds;
   private final Map<String, Entry> entriesById = new LinkedHashMap<>();
 
   public PermitIssuer(Leadership leadership) {
     this.leadership = leadership;
     loop = leadership.getContext().loop();
     startNanos = loop.getNanoTime();
+    bounds =
+        new LoggedBounds(
+            leadership.getEngine()::getPermitBounds, this::tryProposeBounds, startNanos);
+  }
+
+  /** During an upgrade, the partition of a run can reach version 4 before that of its limit. */
+  private boolean tryProposeBounds(PermitBounds proposed) {
+    if (leadership.getEngine().getPolicy().getStateMachineVersion() < StepLimits.FIRST_VERSION) {
+      return false;
+    }
+    leadership.proposePermitBounds(proposed);
+    return true;
   }
 
   /** Answers a valid request. {@code callback} runs exactly once. */
@@ -83,7 +97,11 @@ public final class PermitIssuer {
     entry.ledger.addRequest(
         request,
         arrivalNanos,
-        grant -> sendGrant(grant.setStatus(entry.ledger.getStatus()), arrivalNanos, callback));
+        grant ->
+            sendGrant(
+                grant.setStatus(entry.ledger.getStatus()).setSentNanos(request.getSentNanos()),
+                arrivalNanos,
+                callback));
     entry.issuePermits();
   }
 

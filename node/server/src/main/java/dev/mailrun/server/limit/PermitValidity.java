@@ -14,7 +14,7 @@ final class PermitValidity {
   /** The longest validity that allows the full rate. */
   static final long DEFAULT_VALIDITY_NANOS = MILLISECONDS.toNanos(195);
 
-  /** It allows two thirds of the rate. A new leader of a limit must assume it. */
+  /** It allows two thirds of the rate. */
   static final long MAX_VALIDITY_NANOS = MILLISECONDS.toNanos(795);
 
   /** Validities are multiples of it, so that a {@link StartSchedule} tracks few of them. */
@@ -34,6 +34,11 @@ final class PermitValidity {
   private long validityNanos = DEFAULT_VALIDITY_NANOS;
   private long lastMissNanos;
   private @Nullable Probe probe;
+
+  /** Returns an upper bound of the validity of the next permits. */
+  long getValidityNanos() {
+    return validityNanos;
+  }
 
   void recordMiss(long requiredNanos, long nowNanos) {
     validityNanos = Math.max(validityNanos, normalizeValidity(requiredNanos));

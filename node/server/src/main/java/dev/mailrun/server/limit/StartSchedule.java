@@ -1,7 +1,6 @@
 package dev.mailrun.server.limit;
 
 import static dev.mailrun.server.limit.PermitValidity.DEFAULT_VALIDITY_NANOS;
-import static dev.mailrun.server.limit.PermitValidity.MAX_VALIDITY_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
@@ -22,10 +21,12 @@ final class StartSchedule {
   private long lastStartNanos;
   private boolean hasOwnStart;
 
-  /** Earlier leaders may have issued permits of any validity up to {@code lastStartNanos}. */
-  StartSchedule(long lastStartNanos) {
+  /**
+   * Earlier leaders may have issued permits of {@code validityNanos} up to {@code lastStartNanos}.
+   */
+  StartSchedule(long lastStartNanos, long validityNanos) {
     this.lastStartNanos = lastStartNanos;
-    addSpan(MAX_VALIDITY_NANOS);
+    addSpan(validityNanos);
   }
 
   /** Returns the earliest start time of the next permit. */

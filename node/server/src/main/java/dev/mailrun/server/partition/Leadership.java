@@ -9,6 +9,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
@@ -148,6 +149,11 @@ public final class Leadership {
   /** Adds {@code record} to the next entry. Records are applied in order, or the term ends. */
   public void proposeBuild(BuildRecord record) {
     proposer.enqueueBuild(record);
+  }
+
+  /** Adds {@code bounds} to the next entry, which needs state machine version 4. */
+  public void proposePermitBounds(PermitBounds bounds) {
+    proposer.enqueuePermitBounds(bounds);
   }
 
   /** Proposes a valid command. The callback runs exactly once. */

@@ -12,6 +12,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.feed.FeedPositions;
@@ -102,6 +103,7 @@ final class Proposer {
   private boolean isBlocked;
   private boolean lastBatchMayLag;
   private boolean forkVerificationQueued;
+  private @Nullable PermitBounds queuedPermitBounds;
 
   Proposer(
       PartitionContext context,
@@ -137,6 +139,11 @@ final class Proposer {
     context.turns().requestTurn();
   }
 
+  void enqueuePermitBounds(PermitBounds bounds) {
+    queuedPermitBounds = bounds;
+    context.turns().requestTurn();
+  }
+
   void enqueueForkVerification() {
     forkVerificationQueued = true;
     context.turns().requestTurn();
@@ -150,7 +157,7 @@ final class Proposer {
     isBlocked = !queue.isEmpty();
     if (!isBlocked) {
       proposeNewerPolicy();
-      if ((forkVerificationQueued || !queuedBuilds.isEmpty())
+      if ((forkVerificationQueued || queuedPermitBounds != null || !queuedBuilds.isEmpty())
           && !(canStampEntry() && proposeBatch())) {
         context.time().requestTurnAfter(BLOCKED_RETRY_MILLIS);
       }
@@ -280,6 +287,9 @@ final class Proposer {
     if (hasNewRecovery() && policy.getStateMachineVersion() >= FeedPositions.FIRST_VERSION) {
       builder.setRecoveryId(computeRecoveryId());
     }
+    if (queuedPermitBounds != null) {
+      builder.setPermitBounds(queuedPermitBounds);
+    }
     return builder.addAllBuilds(queuedBuilds).setForkVerified(forkVerificationQueued).build();
   }
 
@@ -293,6 +303,7 @@ final class Proposer {
     lastBatchMayLag = batch.getPossibleLagMs() > 0;
     queuedBuilds.clear();
     forkVerificationQueued = false;
+    queuedPermitBounds = null;
     queue.pollFirst();
 
     proposal.proposedNanos = context.loop().getNanoTime();

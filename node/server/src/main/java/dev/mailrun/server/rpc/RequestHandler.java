@@ -7,12 +7,14 @@ import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.reset.DelayedAttempts;
+import dev.mailrun.protocol.AcquirePermits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RenewPermits;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -262,13 +264,19 @@ public final class RequestHandler {
     }
 
     var responder = new Responder(session, request);
+    Request restricted =
+        session.getPrefix().isEmpty()
+            ? request
+            : request.toBuilder()
+                .setCommand(Confinement.restrictCommand(session.getPrefix(), request.getCommand()))
+                .build();
     outcomeLimiter.admitCommand(
         session,
         request.getCommand(),
         onAnswered ->
             dispatcher.submit(
                 worker,
-                request,
+                restricted,
                 result -> {
                   responder.accept(result);
                   onAnswered.run();
@@ -317,8 +325,11 @@ public final class RequestHandler {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
     if (query.hasAcquirePermits()) {
-      acquirePermits(session, request, leadership);
+      acquirePermits(session, request, query.getAcquirePermits(), leadership);
       return null;
+    }
+    if (query.hasRenewPermits()) {
+      return renewPermits(session, request, leadership);
     }
     boolean hasWait = Queries.getWaitMillis(query) > 0;
     boolean isLongPoll = hasWait && admission.admitRead(true);
@@ -359,13 +370,33 @@ public final class RequestHandler {
     return null;
   }
 
-  /** It needs no admission: only nodes send it, and each of their queues has at most two open. */
-  private void acquirePermits(ClientSession session, Request request, Leadership leadership) {
+  /** A worker is one requester of the limit, which only holds permits. */
+  private @Nullable CommandResult renewPermits(
+      ClientSession session, Request request, Leadership leadership) {
+    WorkerSession worker = session.getWorker();
+    if (worker == null) {
+      return createDenial(Permission.WORKER);
+    }
+    RenewPermits renewal = request.getQuery().getRenewPermits();
+    AcquirePermits permits =
+        AcquirePermits.newBuilder()
+            .setLimit(renewal.getLimit())
+            .setRequesterId("worker/" + worker.getInstanceId())
+            .setSequence(renewal.getSequence())
+            .setHeldCount(renewal.getHeldCount())
+            .build();
+    acquirePermits(session, request, permits, leadership);
+    return null;
+  }
+
+  /** It needs no admission: each requester of a limit has at most two open. */
+  private void acquirePermits(
+      ClientSession session, Request request, AcquirePermits permits, Leadership leadership) {
     long requestId = request.getId();
     var responder = new Responder(session, request);
     dispatcher.acquirePermits(
         leadership,
-        request.getQuery().getAcquirePermits(),
+        permits,
         result -> {
           if (result.hasPermitGrant()) {
             session.respond(Response.newBuilder().setId(requestId).setQueryResult(result).build());

@@ -8,8 +8,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.AcquirePermits;
+import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.PermitGrant;
 import dev.mailrun.protocol.StepLimit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +21,22 @@ class LimitLedgerTest {
   private static final StepLimit RATE =
       StepLimit.newBuilder().setName("a").setPerSecond(10).build();
   private static final StepLimit COUNT = StepLimit.newBuilder().setName("a").setCount(2).build();
+  private static final PermitBounds MAX_BOUNDS =
+      PermitBounds.newBuilder()
+          .setHorizonNanos(MAX_HORIZON_NANOS)
+          .setValidityNanos(PermitValidity.MAX_VALIDITY_NANOS)
+          .build();
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final Map<String, PermitGrant> grantsByRequester = new HashMap<>();
-  private LimitLedger ledger = new LimitLedger(COUNT, 0);
+  private final List<PermitBounds> proposals = new ArrayList<>();
+  private PermitBounds appliedBounds = PermitBounds.getDefaultInstance();
+  private LimitLedger ledger = createLedger(COUNT);
   private long nowNanos;
+
+  private LimitLedger createLedger(StepLimit limit) {
+    return new LimitLedger(limit, 0, new LoggedBounds(() -> appliedBounds, proposals::add, 0));
+  }
 
   private static AcquirePermits.Builder createRequest(
       StepLimit limit, String requesterId, long sequence, Long... queueTimes) {
@@ -54,14 +67,15 @@ class LimitLedgerTest {
 
   @Test
   void newLeaderStartsAfterItsPredecessorsHorizonAndServesTheOldestRunsFirst() {
-    ledger = new LimitLedger(RATE, 0);
+    appliedBounds = MAX_BOUNDS;
+    ledger = createLedger(RATE);
     submitRequest(createRequest(RATE, "new", 1, 20L, 40L));
     submitRequest(createRequest(RATE, "old", 1, 10L, 30L));
     advanceTo(MAX_POLL_NANOS - 1);
     assertThat(grantsByRequester).isEmpty();
     submitRequest(createRequest(RATE, "new", 2, 20L, 40L));
     submitRequest(createRequest(RATE, "old", 2, 10L, 30L));
-    advanceTo(MAX_HORIZON_NANOS + INTERVAL_NANOS);
+    advanceTo(MAX_HORIZON_NANOS + 3 * INTERVAL_NANOS / 2);
 
     // The predecessor's permits may have had the longest validity.
     long gapNanos = INTERVAL_NANOS * 3 / 2;
@@ -72,18 +86,62 @@ class LimitLedgerTest {
   }
 
   @Test
+  void newLeaderOfNearbyRequestersPausesOnlyForTheLeastHorizon() {
+    ledger = createLedger(RATE);
+    submitRequest(createRequest(RATE, "a", 1, 1L, 2L, 3L));
+    advanceTo(LimitLedger.MIN_HORIZON_NANOS + INTERVAL_NANOS);
+
+    assertThat(grantsByRequester.get("a").getStartOffsetsNanosList())
+        .containsExactly(nowNanos, nowNanos + INTERVAL_NANOS);
+    assertThat(proposals).isEmpty();
+  }
+
+  @Test
+  void longerValidityIsUsedOnlyOnceTheLogHasIt() {
+    ledger = createLedger(RATE);
+    advanceTo(SECONDS.toNanos(1));
+    long validityNanos = MILLISECONDS.toNanos(300);
+
+    submitRequest(createRequest(RATE, "a", 1, 1L).setRequiredValidityNanos(validityNanos));
+    assertThat(grantsByRequester.get("a").getValiditiesNanosList())
+        .containsExactly(PermitValidity.DEFAULT_VALIDITY_NANOS);
+
+    appliedBounds = proposals.getLast();
+    advanceTo(nowNanos + INTERVAL_NANOS);
+    submitRequest(createRequest(RATE, "a", 2, 1L));
+    assertThat(grantsByRequester.get("a").getValiditiesNanosList()).containsExactly(validityNanos);
+  }
+
+  @Test
+  void boundsAreLoweredAfterTheirPermitsHavePassedAndNotUsedFromThatProposalOn() {
+    appliedBounds = MAX_BOUNDS;
+    var bounds = new LoggedBounds(() -> appliedBounds, proposals::add, 0);
+    long delayNanos = LoggedBounds.LOWERING_DELAY_NANOS;
+    bounds.requestBounds(0, 0, delayNanos - 1);
+    assertThat(proposals).isEmpty();
+
+    bounds.requestBounds(0, 0, delayNanos);
+    bounds.requestBounds(MAX_HORIZON_NANOS, PermitValidity.MAX_VALIDITY_NANOS, delayNanos + 1);
+
+    assertThat(proposals).containsExactly(PermitBounds.getDefaultInstance());
+    assertThat(bounds.getHorizonNanos()).isEqualTo(LimitLedger.MIN_HORIZON_NANOS);
+    assertThat(bounds.getValidityNanos()).isEqualTo(PermitValidity.DEFAULT_VALIDITY_NANOS);
+  }
+
+  @Test
   void idleTimeAccumulatesNoPermits() {
-    ledger = new LimitLedger(RATE, 0);
+    ledger = createLedger(RATE);
     advanceTo(SECONDS.toNanos(100));
     submitRequest(createRequest(RATE, "a", 1, 1L, 2L, 3L, 4L, 5L));
 
     assertThat(grantsByRequester.get("a").getStartOffsetsNanosList())
-        .containsExactly(0L, INTERVAL_NANOS, 2 * INTERVAL_NANOS);
+        .containsExactly(0L, INTERVAL_NANOS);
   }
 
   @Test
   void distantRequesterGetsStartTimesThatFollowTheAnswerAndCoverTheNextRoundTrip() {
-    ledger = new LimitLedger(RATE, 0);
+    appliedBounds = MAX_BOUNDS;
+    ledger = createLedger(RATE);
     advanceTo(SECONDS.toNanos(100));
 
     submitRequest(

@@ -21,7 +21,7 @@ class StartScheduleTest {
   void noSecondOverlapsTooManyPermitsOfMixedValiditiesAndLeaders(double perSecond) {
     var random = new SplittableRandom(1);
     long intervalNanos = (long) Math.ceil(SECOND_NANOS / perSecond);
-    var schedule = new StartSchedule(0);
+    var schedule = new StartSchedule(0, MAX_VALIDITY_NANOS);
     List<Window> windows = new ArrayList<>();
     for (int phase = 0; phase < 40; phase++) {
       long validityNanos =
@@ -34,7 +34,7 @@ class StartScheduleTest {
         windows.add(new Window(startNanos, startNanos + validityNanos));
       }
       if (random.nextInt(4) == 0) {
-        schedule = new StartSchedule(windows.getLast().startNanos());
+        schedule = new StartSchedule(windows.getLast().startNanos(), MAX_VALIDITY_NANOS);
       }
     }
 
@@ -50,7 +50,7 @@ class StartScheduleTest {
 
   @Test
   void longValidityDoesNotSlowARateWhoseIntervalIsLonger() {
-    var schedule = new StartSchedule(0);
+    var schedule = new StartSchedule(0, MAX_VALIDITY_NANOS);
     schedule.addStart(2 * SECOND_NANOS, MAX_VALIDITY_NANOS);
 
     assertThat(schedule.getNextStartNanos(10 * SECOND_NANOS)).isEqualTo(12 * SECOND_NANOS);

@@ -2,6 +2,7 @@ package dev.mailrun.transport.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.mailrun.protocol.AcquirePermits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Queries;
@@ -150,6 +151,14 @@ interface Call {
             Math.ceilDiv(Math.max(waitEndNanos - nowNanos, 0), MILLISECONDS.toNanos(1));
         waitSkipped = isProbe && waitMillis > 0;
         request.setQuery(Queries.withWaitMillis(query, isProbe ? 0 : (int) waitMillis));
+      }
+      if (query.hasAcquirePermits()) {
+        AcquirePermits.Builder permits = request.getQueryBuilder().getAcquirePermitsBuilder();
+        permits.setSentNanos(nowNanos);
+        if (isProbe) {
+          // It then waits for no permit, and its requester asks again.
+          permits.clearQueueTimes();
+        }
       }
       return request;
     }

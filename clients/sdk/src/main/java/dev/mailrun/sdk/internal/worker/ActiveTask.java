@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.AwaitedCommits;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.sdk.internal.replay.Decision;
@@ -95,6 +97,7 @@ final class ActiveTask implements TaskOwner {
   private volatile long reservedBytes;
   private long largeOutcomeBytes;
   private boolean hasSentFailure;
+  private boolean hasUsedPermit;
   private volatile boolean hasUncommittedStep;
   private volatile boolean mustYieldHandler;
 
@@ -317,6 +320,15 @@ final class ActiveTask implements TaskOwner {
   @Override
   public long getTaskAgeMillis() {
     return transitMillis + (nanoClock.getAsLong() - deliveryNanos) / 1_000_000;
+  }
+
+  void onCommitApplied(CommitTask commit) {
+    hasUsedPermit |= task.hasPermit() && StepLimits.usesPermit(commit);
+  }
+
+  /** Returns whether an attempt may be in progress under the concurrency limit of the permit. */
+  boolean holdsConcurrencyPermit() {
+    return task.hasPermit() && task.getPermit().getLimits(0).hasCount() && !hasUsedPermit;
   }
 
   @Override

@@ -457,6 +457,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       end(task);
       return;
     }
+    task.onCommitApplied(requireNonNull(task.handler.getPendingCommand()).getCommit());
     task.recordOutcome(result.getResolvedEntry().getSerializedSize());
     task.handler.onCommitted(result, !result.hasResolvedEntry() || scheduler.reserveMemory(task));
     if (result.getRunStatus() == RunStatus.RUN_STATUS_CANCELLING) {

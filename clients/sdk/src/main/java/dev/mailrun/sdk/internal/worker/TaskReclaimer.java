@@ -6,11 +6,13 @@ import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.TaskTokens;
@@ -31,10 +33,13 @@ import org.jspecify.annotations.Nullable;
  * Finds the leader for tasks whose node has stopped leading, has disconnected, or is silent or
  * isolated. One task of each partition probes its replicas, and the others follow to the node that
  * answers as leader. A new leader to which this worker is attached announces itself, and waits for
- * a report.
+ * a report. Until a task is reclaimed, its concurrency permits are renewed from here.
  */
 final class TaskReclaimer {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Once a second. A limit's leader counts a renewal for 5 s. */
+  private static final int TICKS_PER_RENEWAL = 4;
 
   /** Receives a leader's answer. The task has been removed by then. */
   interface Listener {
@@ -54,6 +59,7 @@ final class TaskReclaimer {
   private final LeaderAnnouncements announcements = new LeaderAnnouncements();
   private @Nullable RoutingTable table;
   private boolean probeScheduled;
+  private long tickCount;
 
   /**
    * Creates a reclaimer without tasks.
@@ -95,10 +101,14 @@ final class TaskReclaimer {
     tasks.remove(task);
   }
 
-  /** Returns the client addresses of the nodes that may lead the partition of any task. */
+  /**
+   * Returns the client addresses of the nodes that may lead the partition of any task, or of its
+   * concurrency limit.
+   */
   Set<String> listReplicaAddresses() {
     Set<String> addresses = new LinkedHashSet<>();
     groupByPartition().keySet().forEach(index -> addresses.addAll(listAddresses(index)));
+    listRenewals().forEach(renewal -> addresses.addAll(listAddresses(renewal)));
     return addresses;
   }
 
@@ -137,6 +147,23 @@ final class TaskReclaimer {
 
   void onTick() {
     announcements.onTick(loop.getNanoTime());
+    if (++tickCount % TICKS_PER_RENEWAL == 0) {
+      listRenewals().forEach(this::sendRenewal);
+    }
+  }
+
+  private List<Query> listRenewals() {
+    return PermitRenewals.createQueries(tasks.keySet(), tickCount);
+  }
+
+  /** Any replica may be the leader, and the others refuse the query. */
+  private void sendRenewal(Query renewal) {
+    for (String address : listAddresses(renewal)) {
+      NodeSession session = sessionsByAddress.get(address);
+      if (session != null && session.isResponsive()) {
+        session.sendRequest(Request.newBuilder().setQuery(renewal), unused -> {});
+      }
+    }
   }
 
   /** Tells the new leaders whose tasks are all reclaimed. */
@@ -254,10 +281,19 @@ final class TaskReclaimer {
   private Map<Integer, List<ActiveTask>> groupByPartition() {
     Map<Integer, List<ActiveTask>> groups = new LinkedHashMap<>();
     for (ActiveTask task : tasks.keySet()) {
-      int index = table == null ? 0 : table.getPartitionIndex(task.getSlot());
-      groups.computeIfAbsent(index, unused -> new ArrayList<>()).add(task);
+      groups
+          .computeIfAbsent(getPartitionIndex(task.getSlot()), unused -> new ArrayList<>())
+          .add(task);
     }
     return groups;
+  }
+
+  private int getPartitionIndex(int slot) {
+    return table == null ? 0 : table.getPartitionIndex(slot);
+  }
+
+  private List<String> listAddresses(Query query) {
+    return listAddresses(getPartitionIndex(Slots.computeSlot(query.getRunId())));
   }
 
   private List<String> listAddresses(int partitionIndex) {
