@@ -53,3 +53,12 @@ I did not scrub a store of many gigabytes.
   Thirty seconds after the erasure, with that timeout, no file of any of the four had one.
 - The simulator's `erasure` scenario failed in 3 of 3 seeds if the log recycled its files, in 3 of 3 if tombstones stayed, and in 2 of 3 if the record log reused its files.
 - It passed 3 of 3 without the scrub after a move, because with seven erased runs nearly every node applies an erasure. A third of the seeds now erase one run, and 1 of 16 fails.
+
+## After a purge or a restore
+
+- **Labels outlived their run in the feed** if a dead letter was acknowledged near or after the end of the run retention: that change stays for
+  the history retention, and the run stayed for a minute. Such a run now stays as long as the change. A scan of the feed for the ID of a purged run
+  would cost the whole feed for each erasure. A row still keeps a change for up to 1 s longer than its retention.
+- **A restore raised `erasure-timeout`** like the retentions, and so even undid a shorter one that the operator had set. It now takes the shorter.
+- **A restore was believed to log erased bytes** from a base that precedes the erasure. It does not: it reads the chain from the newest backup, and yields
+  only the newest value of each row. `backed-up-erasure` now searches those rows, and found nothing in 1,235 backups of 12 seeds.

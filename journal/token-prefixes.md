@@ -43,3 +43,16 @@ The prefix precedes the rights in its line. After them, a truncated line would h
 A revoked HTTP request gets no answer: 401 would claim that a send which awaits its reply was refused.
 
 Erasure needs `admin`. With `operate`, the staff who repair runs could also destroy the record of what they did.
+
+## Keys that lead out of a prefix
+
+An unconfined worker can make a run outside a prefix the holder or a subscriber of a key inside it. Only the node checked the route, so a
+handler's send, which the outbox makes, reached such a holder, and every send reached such subscribers. The prefix is now in the logged send, and the key decides.
+
+| For a subscriber outside | Assessment |
+|---|---|
+| Skip it | It would miss events without anyone being told |
+| **Refuse the send for all subscribers** | Chosen, as for a holder. Each bucket keeps the common prefix of its run IDs, so the check reads no item |
+
+The key gets a new epoch when that common prefix grows, so a delayed attempt of a refused send is not queued. An event that was buffered
+before such a run came still reaches it: the send has been answered by then, and the unconfined worker may read any event.
