@@ -139,6 +139,11 @@ public final class Partitions implements StateMachine.Factory {
     return report.build();
   }
 
+  /** Notes that admission has refused a command, so that archiving yields to live ones. */
+  public void recordOverload() {
+    scheduler.getDeferrals().recordOverload();
+  }
+
   /** Makes later checkpoints write a {@link ChangeJournal}. */
   public void enableChangeJournal() {
     isChangeJournalEnabled = true;
@@ -171,6 +176,7 @@ public final class Partitions implements StateMachine.Factory {
 
   private void pollLeaderships(ClusterClock clock) {
     context.time().sample(clock);
+    scheduler.getDeferrals().recordTurn(context.loop().getNanoTime());
     List<Leadership> polled = List.copyOf(leaderships);
     polled.forEach(Leadership::poll);
     scheduler.serveFlows();

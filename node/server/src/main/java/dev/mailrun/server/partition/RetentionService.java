@@ -13,6 +13,7 @@ final class RetentionService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 512;
   private static final int LONG_RUN_GROUP = 1;
   private static final int READ_SEARCH_GROUP = 2;
+  private static final int DEFERRED_GROUP = 3;
 
   /** A purge deletes about this many events or entries in the time of a short command. */
   private static final int ITEMS_PER_TOKEN = 16;
@@ -39,7 +40,20 @@ final class RetentionService extends DueIndexService {
   }
 
   @Override
+  boolean hasRoom(int group) {
+    return !(group == DEFERRED_GROUP && isArchivingDeferred()) && super.hasRoom(group);
+  }
+
+  private boolean isArchivingDeferred() {
+    return leadership.getScheduler().getDeferrals().isDeferring();
+  }
+
+  @Override
   void handle(RunHandle run, Job job) {
+    if (isArchivingDeferred() && leadership.getEngine().isArchivingDue(run)) {
+      job.deferToGroup(run, DEFERRED_GROUP);
+      return;
+    }
     int extraTokenCount =
         leadership.getEngine().estimateSealingReadCount(run)
             + leadership.getEngine().estimatePurgedItemCount(run) / ITEMS_PER_TOKEN;

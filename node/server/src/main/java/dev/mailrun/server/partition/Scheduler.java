@@ -96,17 +96,23 @@ public final class Scheduler {
 
   private final PartitionContext context;
   private final WorkBudget budget;
+  private final DeferralBudget deferrals;
   private final PriorityQueue<Flow> readyFlows = new PriorityQueue<>(Scheduler::compareFlows);
   private long virtualTime;
 
   Scheduler(PartitionContext context) {
     this.context = context;
     this.budget = new WorkBudget(context.loop().getNanoTime());
+    this.deferrals = new DeferralBudget(context.loop().getNanoTime());
   }
 
   private static int compareFlows(Flow first, Flow second) {
     int comparison = Long.compare(first.virtualTime, second.virtualTime);
     return comparison != 0 ? comparison : first.workClass.compareTo(second.workClass);
+  }
+
+  DeferralBudget getDeferrals() {
+    return deferrals;
   }
 
   WorkBudget getBudget() {

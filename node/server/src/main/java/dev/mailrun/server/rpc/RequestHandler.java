@@ -225,6 +225,9 @@ public final class RequestHandler {
             ? NodeResults.DISK_FULL
             : admission.admitCommand(account, command, isInDoubt);
     if (refusal != null) {
+      if (refusal.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
+        partitions.recordOverload();
+      }
       recordSend(kind, refusal, 0);
       return refusal;
     }

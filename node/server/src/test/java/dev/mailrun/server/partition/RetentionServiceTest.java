@@ -75,6 +75,32 @@ class RetentionServiceTest {
     assertThat(harness.appliedCommands).filteredOn(Command::hasPurge).hasSizeLessThanOrEqualTo(5);
   }
 
+  @Test
+  void archivingWaitsForTheEndOfASurge() {
+    startRunWithEvents("run-0");
+    harness.advanceMillis(1_000);
+    var commit = CommitTask.newBuilder();
+    commit.addEntriesBuilder().getWaitBuilder().addNames("scan").setMaxEvents(1_000);
+    submitCommit("run-0", commit);
+    harness.advanceMillis(5_000);
+    byte[] key = RunKeys.encodeRunKey("run-0");
+
+    harness.partitions.recordOverload();
+    var completion = CommitTask.newBuilder().setPosition(1);
+    completion.getCompleteBuilder();
+    submitCommit("run-0", completion);
+    for (int count = 0; count < 100; count++) {
+      harness.partitions.recordOverload();
+      harness.advanceMillis(100);
+    }
+    assertThat(harness.store.get(Table.ARCHIVED_RUNS, key)).isNull();
+
+    harness.advanceMillis(1_100);
+    harness.turns.requestTurn();
+    harness.advanceMillis(1_000);
+    assertThat(harness.store.get(Table.ARCHIVED_RUNS, key)).isNotNull();
+  }
+
   /** Each run needs one purge of the sweep, and four that seal up to 256 spilled entries each. */
   @Test
   void conversionOfLongRunsIsPacedByTheirEntries() {
