@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Decides when a node defers archiving, for which nothing waits, in favour of an overload of live
- * commands. The budget covers a surge. Under a lasting overload, archiving continues for four fifths
- * of the time, so that it keeps up. See journal/send-cost.md.
+ * commands. The budget covers a surge. Under a lasting overload, archiving continues for four
+ * fifths of the time, so that it keeps up. See journal/send-cost.md.
  */
 final class DeferralBudget {
   static final long MAX_DEFERRAL_NANOS = SECONDS.toNanos(30);

@@ -19,18 +19,27 @@ final class JobThreads implements AutoCloseable {
   /** Fewer commands take about as long as waking a thread and being woken by it. */
   static final int MIN_SHARED_ITEMS = 24;
 
+  /** The load of the loop, in percent of a core, from which it shares jobs. */
+  private static final int SATURATED_PERCENT = 50;
+
+  /** A second core is not spare: the store's threads need it. */
+  private static final int TWO_CORE_SATURATED_PERCENT = 90;
+
   /** It wakes the thread that was active last, whose caches are the warmest. */
   private final ForkJoinPool pool;
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final LongAdder offloadedNanos = new LongAdder();
-  private final SaturationDetector saturation =
-      new SaturationDetector(
-          System.nanoTime(), () -> threads.getCurrentThreadCpuTime() + offloadedNanos.sum());
+  private final SaturationDetector saturation;
 
   private long waitNanos;
 
   JobThreads(String threadName, int threadCount) {
+    saturation =
+        new SaturationDetector(
+            threadCount == 1 ? TWO_CORE_SATURATED_PERCENT : SATURATED_PERCENT,
+            System.nanoTime(),
+            () -> threads.getCurrentThreadCpuTime() + offloadedNanos.sum());
     pool =
         new ForkJoinPool(
             threadCount,

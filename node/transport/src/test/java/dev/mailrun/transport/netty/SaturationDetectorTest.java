@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class SaturationDetectorTest {
   private long nowNanos;
   private long workNanos;
-  private final SaturationDetector detector = new SaturationDetector(0, () -> workNanos);
+  private final SaturationDetector detector = new SaturationDetector(90, 0, () -> workNanos);
 
   @Test
   void followsTheLastWindow() {
