@@ -31,11 +31,6 @@ public final class TurnScheduler {
     SEND
   }
 
-  /** The period of {@link #tryAwaitSharedSync}, in eighths of the linger around a period's start. */
-  private static final int SYNC_WAIT_START_EIGHTHS = -1;
-
-  private static final int SYNC_WAIT_END_EIGHTHS = 2;
-
   private final EventLoop loop;
   private final Map<Phase, List<Runnable>> stages = new EnumMap<>(Phase.class);
   private final Queue<Runnable> awaitedProposals = new ArrayDeque<>();
@@ -44,7 +39,6 @@ public final class TurnScheduler {
   private long originNanos;
   private long lastTurnNanos;
   private EventLoop.@Nullable ScheduledTask lingerTimer;
-  private boolean isSyncTurnScheduled;
   private boolean turnDue;
   private boolean runQueued;
   private boolean turnAwaited;
@@ -112,30 +106,6 @@ public final class TurnScheduler {
   /** Returns whether the running turn serves {@link #requestAwaitedTurn}. */
   public boolean isTurnAwaited() {
     return turnAwaited;
-  }
-
-  /**
-   * Returns whether the entries of a period are still arriving, and then schedules a partial turn
-   * for when they have. It returns false while turns are awaited.
-   */
-  public boolean tryAwaitSharedSync() {
-    if (!aligned || lingerNanos == 0 || awaitedTurnCount > 0) {
-      return false;
-    }
-    long startNanos = originNanos + lingerNanos * SYNC_WAIT_START_EIGHTHS / 8;
-    long delayNanos =
-        lingerNanos * (SYNC_WAIT_END_EIGHTHS - SYNC_WAIT_START_EIGHTHS) / 8
-            - Math.floorMod(loop.getNanoTime() - startNanos, lingerNanos);
-    if (delayNanos > 0 && !isSyncTurnScheduled) {
-      isSyncTurnScheduled = true;
-      loop.schedule(
-          delayNanos,
-          () -> {
-            isSyncTurnScheduled = false;
-            queueRun();
-          });
-    }
-    return delayNanos > 0;
   }
 
   /** Counts an awaited turn of this process or of a peer. */

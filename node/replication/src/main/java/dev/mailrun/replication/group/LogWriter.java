@@ -91,7 +91,7 @@ public final class LogWriter {
 
   /** Starts a batch, unless one is in flight or nothing has changed. */
   public void writeBatch() {
-    if (syncTimer.isRunning() || tryAwaitEntriesOfPeers()) {
+    if (syncTimer.isRunning()) {
       return;
     }
     RecordBatch batch = new RecordBatch(endPosition);
@@ -126,17 +126,6 @@ public final class LogWriter {
             completeBatch(completions);
           }
         });
-  }
-
-  /** All leaders propose at the same time, so their entries can share one sync. */
-  private boolean tryAwaitEntriesOfPeers() {
-    for (Group group : groups.values()) {
-      RaftNode raft = group.getRaft();
-      if (group.durable.isDirty() && raft != null && raft.getMembership().voters().size() > 1) {
-        return context.environment.turns().tryAwaitSharedSync();
-      }
-    }
-    return false;
   }
 
   private void completeBatch(List<Runnable> completions) {
