@@ -3,6 +3,7 @@ package dev.mailrun.server.environment;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.mailrun.protocol.FailureLog;
 import dev.mailrun.protocol.LimitStatus;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.StepLimit;
@@ -47,8 +48,7 @@ public final class NodeMetrics {
   public NodeMetrics(MeterRegistry registry, EventLoop loop) {
     this.registry = registry;
     workflows =
-        new WorkflowMetrics(
-            registry, new FailureLog(loop, LoggerFactory.getLogger(FailureLog.class)::warn));
+        new WorkflowMetrics(registry, loop, LoggerFactory.getLogger(FailureLog.class)::warn);
     ackLatency = createTimer("mailrun.send.ack", "From a send's arrival to its answer");
     decisionLateness =
         createTimer("mailrun.timer.lateness", "From a deadline until log time passed it");

@@ -1,7 +1,9 @@
 package dev.mailrun.server.environment;
 
 import dev.mailrun.engine.command.RunActivity;
+import dev.mailrun.protocol.FailureLog;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,6 +13,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -30,14 +34,16 @@ public final class WorkflowMetrics {
   static final int MAX_UNHOSTED_WORKFLOWS = 50;
 
   private final MeterRegistry registry;
+  private final EventLoop loop;
   private final FailureLog failureLog;
   private final Map<String, Meters> metersByWorkflow = new HashMap<>();
   private final Set<String> neverHostedWorkflows = new HashSet<>();
   private final Meters otherMeters;
 
-  WorkflowMetrics(MeterRegistry registry, FailureLog failureLog) {
+  WorkflowMetrics(MeterRegistry registry, EventLoop loop, Consumer<String> failureOutput) {
     this.registry = registry;
-    this.failureLog = failureLog;
+    this.loop = loop;
+    this.failureLog = new FailureLog(failureOutput);
     otherMeters = new Meters(OTHER_WORKFLOWS);
     metersByWorkflow.put(OTHER_WORKFLOWS, otherMeters);
   }
@@ -69,8 +75,14 @@ public final class WorkflowMetrics {
       meters.taskFailures.increment();
     }
     if (activity.failure() != null) {
+      if (failureLog.isEmpty()) {
+        loop.schedule(TimeUnit.SECONDS.toNanos(FailureLog.PERIOD_SECONDS), failureLog::endPeriod);
+      }
       failureLog.recordFailure(
-          runId, activity.workflow(), activity.failedTask(), activity.failure());
+          activity.failedTask() ? FailureLog.Subject.TASK : FailureLog.Subject.RUN,
+          runId,
+          activity.workflow(),
+          activity.failure());
     }
   }
 

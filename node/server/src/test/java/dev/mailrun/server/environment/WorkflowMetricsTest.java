@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.command.RunActivity;
 import dev.mailrun.protocol.Failure;
+import dev.mailrun.protocol.FailureLog;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.transport.ManualEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,8 +20,7 @@ class WorkflowMetricsTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<String> lines = new ArrayList<>();
   private final MeterRegistry registry = new SimpleMeterRegistry();
-  private final WorkflowMetrics metrics =
-      new WorkflowMetrics(registry, new FailureLog(loop, lines::add));
+  private final WorkflowMetrics metrics = new WorkflowMetrics(registry, loop, lines::add);
 
   @Test
   void namesOfUnhostedWorkflowsDoNotDisplaceHostedOnes() {

@@ -514,6 +514,8 @@ public final class ClusterClient {
     String message =
         router.getTable() == null
             ? "No node of a formed cluster answered before the timeout. "
+                + NodeConnection.SETTINGS_HINT
+                + " "
             : "No leader answered before the timeout. ";
     fail(operation, Results.create(RESULT_CODE_UNAVAILABLE, (message + cause).strip()));
   }

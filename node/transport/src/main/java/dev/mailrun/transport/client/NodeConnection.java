@@ -74,6 +74,10 @@ public final class NodeConnection {
 
   public static final long DEFAULT_SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
 
+  /** Names the settings that make a running node appear unreachable. */
+  public static final String SETTINGS_HINT =
+      "An address needs a node's client port, which is its HTTP port plus one, and a secured cluster needs its CA file.";
+
   private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
   private static final int PING_AFTER_TICKS = 2;
 

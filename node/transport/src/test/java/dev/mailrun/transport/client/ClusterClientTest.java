@@ -535,6 +535,16 @@ class ClusterClientTest {
   }
 
   @Test
+  void namesThePortAndTheCaFileIfNoSeedHasEverAnswered() {
+    first.kill();
+    second.kill();
+    List<String> messages = new ArrayList<>();
+    client.submit(SEND, TIMEOUT_NANOS, result -> messages.add(result.getMessage()));
+    cluster.advanceMillis(TIMEOUT_NANOS / 1_000_000 + 1_000);
+    assertThat(messages).singleElement().asString().contains("client port", "CA file");
+  }
+
+  @Test
   void reportsARejectedTokenWithoutWaitingForTheTimeout() {
     first.rejection = CommandResult.newBuilder().setCode(RESULT_CODE_UNAUTHENTICATED).build();
     second.rejection = first.rejection;

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.WorkerHello;
@@ -87,6 +88,7 @@ final class NodeSession implements NodeConnection.Listener {
   private boolean hasNewRequests;
   private boolean accepted;
   private boolean retiring;
+  private boolean wasRejected;
 
   /** The time of the last revocation of credits or release, until the node acknowledges it. */
   private OptionalLong unacknowledgedNanos = OptionalLong.empty();
@@ -393,6 +395,12 @@ final class NodeSession implements NodeConnection.Listener {
   @Override
   public void onClose(NodeConnection source, CommandResult reason) {
     leaseEndNanos = loop.getNanoTime();
+    wasRejected = reason.getCode() != ResultCode.RESULT_CODE_UNAVAILABLE;
     listener.onSessionClosed(this, retiring ? null : reason.getMessage());
+  }
+
+  /** Returns whether the node has closed the session with a reason, such as an unknown token. */
+  boolean wasRejected() {
+    return wasRejected;
   }
 }

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.FailureLog;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.PrintableText;
@@ -13,6 +15,8 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.StepFailures;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
@@ -57,6 +61,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   private record PostedDecision(ActiveTask task, Decision decision) {}
 
+  private final FailureLog failureLog = new FailureLog(LOG::warn);
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final Map<String, HostedWorkflow> workflowsByName = new HashMap<>();
@@ -374,6 +379,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       end(task);
     } else if (!decision.commands().isEmpty()) {
       logFailure(decision.commands().getLast());
+      for (Command command : decision.commands()) {
+        logFailedStepsAndRun(command, task.getTask().getWorkflow());
+      }
       task.transitionTo(State.COMMITTING);
       sendRequest(task);
     } else if (task.wasStepRefused()) {
@@ -534,6 +542,28 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       scheduler.onTaskEnded(task);
       task.handler.close();
       task.pager.close();
+    }
+  }
+
+  void endFailureLogPeriod() {
+    failureLog.endPeriod();
+  }
+
+  private void logFailedStepsAndRun(Command command, String workflow) {
+    CommitTask commit = command.getCommit();
+    for (int index = 0; index < commit.getEntriesCount(); index++) {
+      StepEntry step = commit.getEntries(index).getStep();
+      if (step.hasFailure() && StepFailures.countsAsAttempt(step)) {
+        failureLog.recordFailure(
+            FailureLog.Subject.ofStep(step.getName()),
+            command.getRunId(),
+            workflow,
+            step.getFailure());
+      }
+    }
+    if (commit.hasFail()) {
+      failureLog.recordFailure(
+          FailureLog.Subject.RUN, command.getRunId(), workflow, commit.getFail());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.sdk.internal.worker;
 
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.FailureLog;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.MapLineages;
@@ -40,6 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class WorkerCore {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerCore.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long TICKS_PER_FAILURE_LOG_PERIOD =
+      TimeUnit.SECONDS.toNanos(FailureLog.PERIOD_SECONDS) / TICK_NANOS;
   private static final long LAST_COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int TICKS_PER_MAP_REQUEST = 4;
   private static final int MAX_BACKOFF_TICKS = 4;
@@ -196,6 +199,7 @@ public final class WorkerCore {
     tasks.getCreditAllocator().prepareFrames(List.copyOf(sessions.values()), takesTasks);
     if (!stopListeners.isEmpty() && !tasks.hasUnfinishedTasks() && tryDrainSessions()) {
       closeAllSessions();
+      tasks.endFailureLogPeriod();
       stopListeners.forEach(Runnable::run);
       stopListeners.clear();
     }
@@ -220,6 +224,9 @@ public final class WorkerCore {
     selector.adjustSubset(workerCounts);
     tasks.getCreditAllocator().onTick(sessions.values());
     tasks.onTick();
+    if (tickCount % TICKS_PER_FAILURE_LOG_PERIOD == 0) {
+      tasks.endFailureLogPeriod();
+    }
     if (tickCount % TICKS_PER_VERSION_WARNING == 0) {
       warnIfClusterIsOutdated();
     }
@@ -393,8 +400,12 @@ public final class WorkerCore {
       String address = session.getAddress();
       sessions.remove(address);
       if (failure != null) {
-        if (Integer.bitCount(failureCounts.merge(address, 1, Integer::sum)) == 1) {
+        int totalFailureCount = failureCounts.merge(address, 1, Integer::sum);
+        if (Integer.bitCount(totalFailureCount) == 1) {
           LOG.warn("Will reconnect to node {} after: {}", address, PrintableText.escape(failure));
+        }
+        if (mapVersion < 0 && totalFailureCount == 1 && !session.wasRejected()) {
+          LOG.warn("No node has accepted this worker yet. {}", NodeConnection.SETTINGS_HINT);
         }
         Backoff previous = backoffs.get(address);
         int failureCount = previous == null ? 1 : previous.failureCount() + 1;
