@@ -70,6 +70,11 @@ class WorkflowMonitoringTest extends SdkTestBase {
       assertThat(counts.at("/workflows/0/failed").asInt()).isEqualTo(200);
       assertThat(counts.at("/workflows/0/completed").asInt()).isEqualTo(100);
       assertThat(counts.at("/workflows/0/noWorker").asBoolean()).isFalse();
+      assertThat(cluster.runCommand("list", "--workflow=deployed", "--status=failed").output())
+          .contains("StepFailedException: step \"charge\" failed");
+      JsonNode listed = cluster.getHttp(0).get("/v1/runs?workflow=deployed&status=failed").json();
+      assertThat(listed.at("/runs/0/failure/message").asText()).endsWith("card\ndeclined");
+      assertThat(listed.at("/runs/0/failure").has("stackTrace")).isFalse();
     }
     assertThat(sumMetric("starts_total", "deployed", "")).isEqualTo(RUN_COUNT);
     assertThat(sumMetric("timeouts_total", "deployed", "")).isEqualTo(RUN_COUNT);

@@ -39,6 +39,9 @@ public final class ListCommand extends ClientCommand {
     if (run.path("noWorker").asBoolean()) {
       return "no worker";
     }
+    if (run.has("failure")) {
+      return PrintableText.truncate(DescribeCommand.formatFailure(run), MAX_PROBLEM_LENGTH);
+    }
     return run.has("retryingStep")
         ? "retrying "
             + PrintableText.truncate(DescribeCommand.formatRetryingStep(run), MAX_PROBLEM_LENGTH)

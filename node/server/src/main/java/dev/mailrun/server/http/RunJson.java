@@ -9,6 +9,7 @@ import dev.mailrun.protocol.LabelTexts;
 import dev.mailrun.protocol.LimitStatus;
 import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.PrintableText;
 import dev.mailrun.protocol.ResetDescription;
 import dev.mailrun.protocol.RetryingStep;
 import dev.mailrun.protocol.RunDescription;
@@ -25,6 +26,8 @@ import java.util.Optional;
 final class RunJson {
   static final String STATUS_PREFIX = "RUN_STATUS_";
 
+  private static final int MAX_SUMMARY_TEXT_LENGTH = 500;
+
   private RunJson() {}
 
   /** Returns only the fields that {@link #writeSummary} reads. */
@@ -39,6 +42,13 @@ final class RunJson {
             .setClosedAt(run.getClosedAt())
             .addAllLabels(run.getLabelsList())
             .setNoWorker(run.getNoWorker());
+    if (run.hasFailure()) {
+      summary
+          .getFailureBuilder()
+          .setType(PrintableText.truncate(run.getFailure().getType(), MAX_SUMMARY_TEXT_LENGTH))
+          .setMessage(
+              PrintableText.truncate(run.getFailure().getMessage(), MAX_SUMMARY_TEXT_LENGTH));
+    }
     return (run.hasRetryingStep() ? summary.setRetryingStep(run.getRetryingStep()) : summary)
         .build();
   }
@@ -48,6 +58,9 @@ final class RunJson {
     json.writeBooleanField("noWorker", run.getNoWorker());
     if (run.hasRetryingStep()) {
       writeRetryingStep(json, run.getRetryingStep());
+    }
+    if (run.hasFailure()) {
+      writeFailure(json, run.getFailure());
     }
   }
 
@@ -88,9 +101,6 @@ final class RunJson {
     Payloads.writePayload(json, "result", run.getResult());
     Payloads.writePayload(json, "statusValue", run.getCustomStatus());
     Json.writeList(json, "loops", run.getLoopsList(), RunJson::writeLoop);
-    if (run.hasFailure()) {
-      writeFailure(json, run.getFailure());
-    }
     if (run.hasOpenWait()) {
       json.writeObjectFieldStart("openWait");
       writeWaitRequest(json, run.getOpenWait());

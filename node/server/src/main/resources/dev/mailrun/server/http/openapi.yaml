@@ -1707,6 +1707,9 @@ components:
         labels: {$ref: "#/components/schemas/Labels"}
         noWorker: {type: boolean, description: The run is open and no worker hosts its workflow.}
         retryingStep: {$ref: "#/components/schemas/RetryingStep"}
+        failure:
+          description: Why the run failed, was cancelled or is parked. The texts are shortened to 500 characters, and the stack trace is omitted.
+          $ref: "#/components/schemas/Failure"
     Run:
       type: object
       required:
