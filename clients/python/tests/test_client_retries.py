@@ -63,6 +63,21 @@ def refusing_url() -> Iterator[str]:
         yield f"http://127.0.0.1:{unlistening_socket.getsockname()[1]}"
 
 
+def test_client_port_is_refused_without_an_unknown_outcome() -> None:
+    def send_preamble(listener: socket.socket) -> None:
+        with listener.accept()[0] as connection:
+            connection.sendall(b"MRUN\0\0\0\1")
+            connection.shutdown(socket.SHUT_WR)
+            while connection.recv(4096):
+                pass
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=send_preamble, args=(listener,), daemon=True).start()
+        client = Client(f"http://127.0.0.1:{listener.getsockname()[1]}")
+        with pytest.raises(RequestRefusedError, match="use the HTTP port"):
+            client.send("r", EVENT, 1)
+
+
 def test_retries_keep_the_generated_reference_id(server: ScriptedServer, refusing_url: str) -> None:
     server.answers = [LOST, create_problem(503, "outcome_unknown"), (502, "proxy"), DUPLICATE]
     result = Client([refusing_url, server.url], request_timeout=90).send("r", EVENT, 1)

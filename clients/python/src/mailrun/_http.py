@@ -176,6 +176,10 @@ class HttpTransport:
                 response = connection.getresponse()
                 body = response.read()
             except (OSError, http.client.HTTPException) as error:
+                if isinstance(error, http.client.BadStatusLine) and str(error).startswith("MRUN"):
+                    detail = f"{node.url} is a port for the SDK or for peers; use the HTTP port"
+                    refusal = RequestRefusedError("unavailable", detail, False)
+                    raise _AttemptError(refusal, is_unknown=False) from error
                 refusal = RequestRefusedError("unavailable", f"{node.url}: {error!r}", True)
                 raise _AttemptError(refusal, is_unknown=True) from error
             cleanup.pop_all()

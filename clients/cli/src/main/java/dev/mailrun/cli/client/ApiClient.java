@@ -48,6 +48,9 @@ public final class ApiClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(40);
 
+  /** What a node's other ports send first. The HTTP client quotes it as an invalid status line. */
+  private static final String CLIENT_PORT_PREAMBLE = "MRUN\0";
+
   /** Above the node's limit for a payload, which a response nests a few levels deeper. */
   private static final int MAX_JSON_DEPTH = 1_100;
 
@@ -127,6 +130,12 @@ public final class ApiClient implements AutoCloseable {
       } catch (SSLHandshakeException e) {
         failures.add(url + " (TLS: " + e.getMessage() + "; check --ca-file and the host name)");
       } catch (IOException e) {
+        if (String.valueOf(e.getMessage()).contains(CLIENT_PORT_PREAMBLE)) {
+          failures.add(
+              url
+                  + " (it is a port for the SDK or for peers; use the node's HTTP port, 7420 by default)");
+          continue;
+        }
         String hint = url.startsWith("http:") ? " If the node uses TLS, use https." : "";
         String message = "No answer from " + url + ": " + e.getMessage() + "." + hint;
         if (!isRead) {
@@ -223,9 +232,18 @@ public final class ApiClient implements AutoCloseable {
     return builder.build();
   }
 
-  private static byte[] checkResponse(HttpResponse<byte[]> response) throws IOException {
+  private byte[] checkResponse(HttpResponse<byte[]> response) throws IOException {
     if (response.statusCode() / 100 == 2) {
       return response.body();
+    }
+    if (response.statusCode() == 401 && token.isEmpty()) {
+      throw new ApiException(
+          createObject()
+              .put("status", 401)
+              .put("code", "unauthenticated")
+              .put(
+                  "detail",
+                  "The cluster needs an access token; set --token-file, MAILRUN_TOKEN_FILE or MAILRUN_TOKEN"));
     }
     if (response.headers().allValues("Content-Type").contains("application/problem+json")) {
       throw new ApiException(parseJson(response.body()));

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,30 @@ class ApiClientTest extends ScriptedServerTestBase {
         .as(result.error())
         .containsExactly("Resumed runs: 3", "Closed meanwhile, or with nothing to change: 1");
     assertThat(bodies).hasSize(3).contains("{\"runs\":[{\"runId\":\"b\"}]}");
+  }
+
+  @Test
+  void namesTheTokenOptionIfTheClusterNeedsAToken() {
+    server.createContext(
+        "/", exchange -> sendJson(exchange, 401, "{\"code\":\"unauthenticated\"}"));
+    var result = TestCluster.runInProcess("describe", "run", "--url=" + url);
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILED);
+    assertThat(result.error()).contains("--token-file", "(unauthenticated)");
+  }
+
+  @Test
+  void reportsAChangeThatReachedTheClientPortAsNotSent() throws Exception {
+    try (var clientPort = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"))) {
+      String option = "--url=http://127.0.0.1:" + clientPort.getLocalPort();
+      var result =
+          CompletableFuture.supplyAsync(() -> TestCluster.runInProcess("cancel", "run", option));
+      try (var socket = clientPort.accept()) {
+        socket.getOutputStream().write("MRUN\0\0\0\1".getBytes(UTF_8));
+        socket.shutdownOutput();
+        assertThat(result.get().exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+        assertThat(result.get().error()).contains("use the node's HTTP port");
+      }
+    }
   }
 
   @Test
