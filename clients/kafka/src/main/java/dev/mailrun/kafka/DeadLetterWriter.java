@@ -3,7 +3,10 @@ package dev.mailrun.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.protocol.PrintableText;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -11,6 +14,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Headers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes records to the dead-letter topic, and completes each once the broker has acknowledged it.
@@ -18,8 +23,13 @@ import org.apache.kafka.common.header.Headers;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The tasks and callbacks handle every failure.
 final class DeadLetterWriter implements Forwarder.DeadLetterSink, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DeadLetterWriter.class);
   private static final long RETRY_DELAY_SECONDS = 2;
 
+  /** The log has at most one dead letter for each reason in this period. */
+  private static final long LOG_PERIOD_SECONDS = 10;
+
+  private final Map<String, Long> logNanosByReason = new HashMap<>();
   private final Producer<byte[], byte[]> producer;
   private final String topic;
   private final ConnectorMetrics metrics;
@@ -55,6 +65,7 @@ final class DeadLetterWriter implements Forwarder.DeadLetterSink, AutoCloseable 
           (_, failure) -> {
             if (failure == null) {
               metrics.countRecord(ConnectorMetrics.Outcome.DEAD_LETTER);
+              logDeadLetter(pending.record, reason, message);
               pending.backlog.completeRecord(pending);
             } else {
               scheduleRetry(pending, reason, message, failure);
@@ -62,6 +73,23 @@ final class DeadLetterWriter implements Forwarder.DeadLetterSink, AutoCloseable 
           });
     } catch (RuntimeException e) {
       scheduleRetry(pending, reason, message, e);
+    }
+  }
+
+  private synchronized void logDeadLetter(
+      ConsumerRecord<byte[], byte[]> record, String reason, String message) {
+    long nowNanos = System.nanoTime();
+    Long previousNanos = logNanosByReason.get(reason);
+    if (previousNanos == null || nowNanos - previousNanos >= SECONDS.toNanos(LOG_PERIOD_SECONDS)) {
+      logNanosByReason.put(reason, nowNanos);
+      LOG.warn(
+          "Wrote {}-{} at offset {} to the dead-letter topic {} as {}: {}",
+          record.topic(),
+          record.partition(),
+          record.offset(),
+          topic,
+          reason,
+          PrintableText.escape(message));
     }
   }
 

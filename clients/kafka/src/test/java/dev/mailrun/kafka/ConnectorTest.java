@@ -329,6 +329,9 @@ class ConnectorTest {
     }
     assertThat(connector.status().countRecords("ignored")).isEqualTo(1);
     assertThat(connector.status().countRecords("dead_letter")).isEqualTo(8);
+    assertThat(connector.process().readLog())
+        .contains("at offset 3 to the dead-letter topic " + deadLetterTopic + " as malformed: ")
+        .contains("at offset 8 to the dead-letter topic " + deadLetterTopic + " as run_closed: ");
 
     // A second connector forwards the dead letters, once the missing run exists.
     client.start("missing", "w", null);
