@@ -8,8 +8,13 @@ import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.KeyRouting;
+import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.ListEvents;
+import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Query;
@@ -23,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Does a leader's work for a {@link LocalPartition} after each request: timeouts, tasks, deliveries
@@ -30,6 +36,8 @@ import java.util.function.Supplier;
  * later.
  */
 final class LocalNode implements RequestSession {
+  private static final int MAX_DESCRIBED_EVENTS = 100;
+
   private final List<LocalPartition.DueWork> deferredTasks = new ArrayList<>();
   private LocalPartition partition;
   private LocalWorker worker;
@@ -243,13 +251,48 @@ final class LocalNode implements RequestSession {
     if (run.hasOpenWait()) {
       WaitEntry wait = run.getOpenWait();
       return (wait.getNamesCount() == 0 ? "it sleeps" : "it waits for " + wait.getNamesList())
-          + (wait.hasDeadline() ? " until " + Instant.ofEpochMilli(wait.getDeadline()) : "");
+          + (wait.hasDeadline() ? " until " + Instant.ofEpochMilli(wait.getDeadline()) : "")
+          + describeUnreadEvents(run)
+          + describeUnregisteredChildren(wait);
     }
     if (run.hasPermitRequest() && worker.canExecute(run.getWorkflow())) {
       return "step \"%s\" waits for its rate limit".formatted(run.getPermitRequest().getStepName());
     }
-    return worker.canExecute(run.getWorkflow())
-        ? "its task failed and awaits a retry"
-        : "handlers are paused, or workflow \"" + run.getWorkflow() + "\" is not registered";
+    if (!worker.isRegistered(run.getWorkflow())) {
+      return "workflow \"" + run.getWorkflow() + "\" is not registered";
+    }
+    return worker.isPaused() ? "handlers are paused" : "its task failed and awaits a retry";
+  }
+
+  /** Names the unread events among the run's last ones, which reveals a misspelled name. */
+  private String describeUnreadEvents(RunDescription run) {
+    var listing =
+        ListEvents.newBuilder()
+            .setAfterSequence(Math.max(0, run.getEventCount() - MAX_DESCRIBED_EVENTS))
+            .setLimit(MAX_DESCRIBED_EVENTS);
+    List<String> names =
+        queryRun(run.getRunId(), Query.newBuilder().setListEvents(listing)).getEventsList().stream()
+            .filter(event -> event.getState() == EventState.EVENT_STATE_UNREAD)
+            .map(MailboxEvent::getName)
+            .distinct()
+            .toList();
+    return names.isEmpty() ? "" : "; it has unread events named " + names;
+  }
+
+  private String describeUnregisteredChildren(WaitEntry wait) {
+    var describe = Query.newBuilder().setDescribe(DescribeRun.getDefaultInstance());
+    return wait.getNamesList().stream()
+        .filter(name -> name.startsWith(Limits.CHILD_EVENT_PREFIX))
+        .map(name -> queryRun(name.substring(Limits.CHILD_EVENT_PREFIX.length()), describe))
+        .filter(QueryResult::hasRun)
+        .map(child -> child.getRun().getWorkflow())
+        .filter(workflow -> !worker.isRegistered(workflow))
+        .distinct()
+        .map(workflow -> "; the child's workflow \"" + workflow + "\" is not registered")
+        .collect(Collectors.joining());
+  }
+
+  private QueryResult queryRun(String runId, Query.Builder query) {
+    return callLocked(() -> partition.query(query.setRunId(runId).build()));
   }
 }

@@ -56,8 +56,16 @@ final class LocalWorker {
     allowsTaskFailures = true;
   }
 
+  boolean isPaused() {
+    return paused;
+  }
+
+  boolean isRegistered(String workflow) {
+    return workflows.containsKey(workflow);
+  }
+
   boolean canExecute(String workflow) {
-    return !paused && workflows.containsKey(workflow);
+    return !paused && isRegistered(workflow);
   }
 
   /** Starts a new period of {@link #MAX_EXECUTIONS_PER_INSTANT} for every run. */

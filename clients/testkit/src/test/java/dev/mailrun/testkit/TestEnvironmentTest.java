@@ -70,6 +70,36 @@ class TestEnvironmentTest {
   }
 
   @Test
+  void resultOfAnOpenRunNamesAMisspelledEvent() throws Exception {
+    client.start("run", "order", null);
+    client.send("run", EventKey.of("paymnet", String.class), "5 EUR");
+
+    assertThatThrownBy(() -> getResult("run"))
+        .hasMessageEndingWith("unread events named [paymnet]");
+  }
+
+  @Test
+  void resultOfAnOpenRunNamesTheUnregisteredWorkflowOfAChild() throws Exception {
+    environment.register(
+        defineWorkflow(
+            "parent",
+            (context, input) ->
+                context.startChild("child", "inspection", null, String.class).awaitResult()));
+    client.start("run", "parent", null);
+
+    assertThatThrownBy(() -> getResult("run"))
+        .hasMessageEndingWith("workflow \"inspection\" is not registered");
+  }
+
+  @Test
+  void resultOfAnOpenRunSaysThatHandlersArePaused() throws Exception {
+    environment.pauseHandlers();
+    client.start("run", "order", null);
+
+    assertThatThrownBy(() -> getResult("run")).hasMessageEndingWith("; handlers are paused");
+  }
+
+  @Test
   void heldRunIsListedAsOverdue() throws Exception {
     client.start("run", "order", null);
     client.holdTimeouts("run");
