@@ -22,6 +22,8 @@ build:
 demo: build
 	bin/mailrun demo
 
+# The archive has no caches, so the server's is not trained.
+dist: AOT_CACHES = client
 dist: build
 	rm -rf dist
 	$(MAVEN) -q -Dquick -Dmaven.test.skip -Psdk-artifacts -pl clients/spring-boot-starter-test -am deploy
