@@ -169,3 +169,4 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The deterministic simulator](simulator.md)
 - [Independent reading of the record log and the hot path](store-review.md)
 - [Independent review of changed tests](test-review.md)
+- [Trial: a return-and-refund flow](return-and-refund-trial.md)
