@@ -15,6 +15,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts the launcher under the conditions of a container or a restricted service. */
 class StartupTest {
@@ -35,6 +37,14 @@ class StartupTest {
         .extracting(MatchResult::group)
         .hasSize(7)
         .isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kafka", "gateway", "sidecar"})
+  void maximumHeapSizeMayBeBelowTheDefaultInitialSize(String command) throws Exception {
+    var result = new TestInstallation(directory).run(Map.of(), "-J-Xmx200m", "-J-version", command);
+
+    assertThat(result.exitCode()).as(result.output() + result.error()).isZero();
   }
 
   /** A limit on file sizes fails the same write as a full disk, and needs no mount. */
