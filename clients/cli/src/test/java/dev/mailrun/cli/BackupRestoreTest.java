@@ -69,7 +69,11 @@ final class BackupRestoreTest {
     sourceClient = register(connect(source));
     formClusterForRestore();
     targetClient = register(connect(target));
-    assertThat(source.runCommand("cluster", "settings", "--run-retention=90d", "--erasure-timeout=2h").exitCode()).isZero();
+    assertThat(
+            source
+                .runCommand("cluster", "settings", "--run-retention=90d", "--erasure-timeout=2h")
+                .exitCode())
+        .isZero();
     createIdleRuns(source.getHttp(0));
     JsonNode manifest = backUpUnderLoad();
 
@@ -259,7 +263,8 @@ final class BackupRestoreTest {
   @Test
   void theRestoredClusterKeepsTheLongerRetentionAndShorterErasureTimeoutOfTheBackup() {
     assertThat(target.runCommand("cluster", "settings").output())
-        .containsPattern("Run retention +90d").containsPattern("Erasure timeout +2h");
+        .containsPattern("Run retention +90d")
+        .containsPattern("Erasure timeout +2h");
   }
 
   @Test

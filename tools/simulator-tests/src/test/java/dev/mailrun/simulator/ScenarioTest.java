@@ -1,10 +1,10 @@
 package dev.mailrun.simulator;
 
-import dev.mailrun.testing.ExpectedToFail;
 import static dev.mailrun.simulator.SimulationTest.runSeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.mailrun.testing.ExpectedToFail;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Map;
@@ -80,10 +80,14 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(reason = "journal/step-limits.md#changes-of-leaders", messagePattern = "of the rate")
+  @ExpectedToFail(
+      reason = "journal/step-limits.md#changes-of-leaders",
+      messagePattern = "of the rate")
   void atMostOnceStepsUse90PercentOfTheirRateAcrossRegions() {
     Map<String, Long> counters = Simulation.run(Scenario.LIMIT_REGIONS, 5_006, null).counters();
 
-    assertThat(counters.get("limits.used_percent")).as("percent of the rate").isGreaterThanOrEqualTo(90);
+    assertThat(counters.get("limits.used_percent"))
+        .as("percent of the rate")
+        .isGreaterThanOrEqualTo(90);
   }
 }

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -266,10 +267,11 @@ final class LimitScenario {
 
   private void injectFaults() {
     simulation.cluster.addWorker(List.of(defineWorkflow(PARALLEL_WORKFLOW, checker, null)));
+    List<Kind> kinds = List.copyOf(EnumSet.range(Kind.RATE, Kind.LONG_HISTORY));
     var delay = new Latency(0, FAULT_PERIOD.toNanos());
     for (int index = 0; index < RUN_COUNT; index++) {
       String runId = "limited-" + index;
-      Kind kind = Kind.values()[index % Kind.LONG_STEP.ordinal()];
+      Kind kind = kinds.get(index % kinds.size());
       startRun(runId, kind);
       Command.Builder stop = Command.newBuilder().setRunId(runId);
       if (kind == Kind.CANCELLED) {

@@ -207,7 +207,10 @@ public final class RestoreCommand extends ClientCommand {
     }
   }
 
-  /** Keeps the new cluster from purging runs earlier, or erasing bytes later, than the backup's cluster. */
+  /**
+   * Keeps the new cluster from purging runs earlier, or erasing bytes later, than the backup's
+   * cluster.
+   */
   private static void mergeSettings(ApiClient client, JsonNode current, JsonNode backupSettings)
       throws IOException, InterruptedException {
 
