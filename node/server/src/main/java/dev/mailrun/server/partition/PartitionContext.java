@@ -80,18 +80,17 @@ public record PartitionContext(
 
   /** Executes {@code read} without delaying the reads that commands wait for. */
   void scanItems(ItemRead read, Runnable callback) {
-    executeScan(
-        scanExecutor,
-        snapshot -> {
-          read.readItems(snapshot);
-          return read;
-        },
-        _ -> callback.run());
+    readItems(scanExecutor, read, callback);
   }
 
   /** Executes {@code read} without delaying commands, tasks or the queries of one run. */
   void readItemsInBackground(ItemRead read, Runnable callback) {
-    searchExecutor.execute(
+    readItems(searchExecutor, read, callback);
+  }
+
+  /** It needs no snapshot: a prefetch discards the values that a checkpoint may have changed. */
+  private void readItems(Executor executor, ItemRead read, Runnable callback) {
+    executor.execute(
         () -> {
           read.readItems(store);
           loop.execute(callback);
