@@ -37,11 +37,11 @@ All of them concern finding the cause of a mistake.
 | `mailrun list --status failed` had an empty column `PROBLEM`, so a repair needed one `describe` for each run | Listings over HTTP have the failure, shortened and without its stack trace |
 | A mistyped pointer sent every Kafka record to the dead-letter topic, and the log said only "Forwarding 1 partitions" | The connector logs one dead letter for each reason in 10 s |
 | The HTTP port in `mailrun.addresses` gave "no answer for 5000 ms", and a missing CA file "closed by the node" | A client or worker that has never reached the cluster names both settings |
-| The client port in `MAILRUN_URL` printed the bytes `MRUN...`, and would have reported a change as an unknown outcome | The command line and Python name the port, and report that nothing changed |
+| The client port in `MAILRUN_URL` printed the bytes `MRUN...`, and would have reported a change as an unknown outcome | The command line and Python name the port. An earlier attempt that failed otherwise still makes the outcome unknown |
 | Without a token, the command line asked for an `Authorization` header | It names its option and variables |
 | The test kit said "waits for [mailrun:child:...]" for an unregistered child, and "waits for [scan]" for a misspelled event | It names the unregistered workflow and the unread events |
 | The manual did not say that a key buffers a late scan, how `mailrun dev` gets webhooks, or how to fake a child | It does |
-| `make dist` trained the server's ahead-of-time cache, and then left it out of the archive | It does not train it |
+| `make dist` trained the server's ahead-of-time cache, and then left it out of the archive | It does not train it. One run took 86 s instead of 202 s, under different loads |
 
 The hint about the port and the CA file is not part of every connection's failure. It would then appear in each failover,
 where it is wrong. The worker ends the log's period on its existing tick, so the simulator has no new timer.

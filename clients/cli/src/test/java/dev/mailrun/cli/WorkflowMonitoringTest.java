@@ -71,7 +71,7 @@ class WorkflowMonitoringTest extends SdkTestBase {
       assertThat(counts.at("/workflows/0/completed").asInt()).isEqualTo(100);
       assertThat(counts.at("/workflows/0/noWorker").asBoolean()).isFalse();
       assertThat(cluster.runCommand("list", "--workflow=deployed", "--status=failed").output())
-          .contains("StepFailedException: step \"charge\" failed");
+          .contains(" StepFailedException: step \"charge\" failed with TerminalException: card");
       JsonNode listed = cluster.getHttp(0).get("/v1/runs?workflow=deployed&status=failed").json();
       assertThat(listed.at("/runs/0/failure/message").asText()).endsWith("card\ndeclined");
       assertThat(listed.at("/runs/0/failure").has("stackTrace")).isFalse();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.protocol.PrintableText;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -11,6 +12,10 @@ import picocli.CommandLine.Mixin;
 @Command(description = "List runs by label, status, workflow and more, in no particular order.")
 public final class ListCommand extends ClientCommand {
   private static final int MAX_PROBLEM_LENGTH = 120;
+
+  /** The packages in a step's failure would fill the column before its message begins. */
+  private static final Pattern EXCEPTION_PACKAGE =
+      Pattern.compile("\\b[a-z][a-z0-9_.]*\\.(?=[A-Z]\\w*Exception:)");
 
   @Mixin private RunFilterOptions filter = new RunFilterOptions();
   @Mixin private PageReader pages = new PageReader();
@@ -40,7 +45,8 @@ public final class ListCommand extends ClientCommand {
       return "no worker";
     }
     if (run.has("failure")) {
-      return PrintableText.truncate(DescribeCommand.formatFailure(run), MAX_PROBLEM_LENGTH);
+      String failure = EXCEPTION_PACKAGE.matcher(DescribeCommand.formatFailure(run)).replaceAll("");
+      return PrintableText.truncate(failure, MAX_PROBLEM_LENGTH);
     }
     return run.has("retryingStep")
         ? "retrying "
