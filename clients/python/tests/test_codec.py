@@ -4,11 +4,12 @@ from decimal import Decimal
 from enum import Enum
 from typing import Any, Literal, NewType
 from uuid import UUID
+from zoneinfo import ZoneInfo
 
 import pytest
 
 from mailrun import EventKey, PayloadDecodeError, PayloadEncodeError
-from mailrun._codec import get_codec
+from mailrun._codec import Codec, get_codec
 from mailrun._times import to_epoch_millis, to_millis
 
 OrderId = NewType("OrderId", str)
@@ -73,6 +74,10 @@ class Refund(Payment):
         (tuple[int, ...], (1, 2), "[1,2]"),
         (Card | Cash | None, Cash("coins"), '{"kind":"coins"}'),
         (int | str | None, None, "null"),
+        (bytes | None, b"\xff", '"/w=="'),
+        (float | int, 3, "3"),
+        (float | int, 3.0, "3.0"),
+        (Decimal | int, 3, "3"),
         (Any, {"a": [1.5, None, Decimal("1e-400")]}, '{"a":[1.5,null,1E-400]}'),
     ],
 )
@@ -134,6 +139,24 @@ def test_only_a_recorded_value_must_not_have_unknown_fields() -> None:
 def test_value_that_would_change_is_refused(value_type: object, value: Any, message: str) -> None:
     with pytest.raises(PayloadEncodeError, match=message):
         get_codec(value_type).encode(value)
+
+
+@pytest.mark.parametrize(
+    ("month", "day", "fold", "offset"), [(10, 27, 0, 2), (10, 27, 1, 1), (3, 31, 0, 1)]
+)
+def test_time_in_a_repeated_or_skipped_hour_is_recorded(
+    month: int, day: int, fold: int, offset: int
+) -> None:
+    time = datetime(2030, month, day, 2, 30, tzinfo=ZoneInfo("Europe/Berlin"), fold=fold)
+    expected = f'["2030-{month:02}-{day}T02:30:00+0{offset}:00"]'
+    assert get_codec(list[datetime]).encode([time]) == expected
+
+
+def test_order_of_a_union_does_not_change_its_value() -> None:
+    """Such unions are equal, so a process caches the codec of whichever it declares first."""
+    value_types = (list[int] | list[float], list[float] | list[int])
+    values = [Codec(value_type).decode("[3]", is_strict=True) for value_type in value_types]
+    assert repr(values[0]) == repr(values[1])
 
 
 def test_cyclic_value_is_refused() -> None:

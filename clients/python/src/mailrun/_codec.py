@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import json
 from collections.abc import Callable
+from datetime import datetime
 from decimal import Decimal
 from typing import Any, NoReturn
 
@@ -30,7 +31,7 @@ class Codec:
         """Raises `PayloadEncodeError` unless the payload decodes to `value`."""
         if self._type is None:
             return "null"
-        payload = encode_untyped(value)
+        payload = encode_untyped(value) if self._type is bytes else encode_json(value)
         try:
             if self._type is bytes and not isinstance(value, bytes):
                 raise FieldError(f"it is {type(value).__name__}")
@@ -118,6 +119,9 @@ def _compare_values(expected: Any, actual: Any) -> None:
         and len(expected) == len(actual)
     ):
         members = [(index, expected[index], item) for index, item in enumerate(actual)]
+    elif type(actual) is datetime and isinstance(expected, datetime):
+        # Across zones, `==` is false for each time in an hour that a zone repeats or skips.
+        _compare_values(expected.isoformat(), actual.isoformat())
     elif expected != actual:
         raise FieldError(f"{type(expected).__name__} decodes as another {type(actual).__name__}")
     for segment, expected_member, actual_member in members:

@@ -183,7 +183,10 @@ def _create_union_decoder(member_types: tuple[Any, ...], members: list[Decoder])
             raise FieldError("the value fits no member of the union")
         if any(value != values[0] for value in values):
             raise FieldError("the value fits several members of the union; add a Literal field")
-        return values[0]
+        if len(values) == 1:
+            return values[0]
+        # The order of the members must not decide: a cache takes `A | B` and `B | A` for one type.
+        return min(values, key=lambda value: (type(value) is not type(node), repr(value)))
 
     return decode_union
 
