@@ -407,7 +407,9 @@ class ConnectorTest {
           () ->
               connector.status().readValues("mailrun_kafka_lag_seconds").sum() > 3
                   && connector.status().readValues("mailrun_kafka_lag_records").sum() == 2);
-      assertThat(connector.status().countRecords("queued")).isEqualTo(1);
+      // A send that is repeated after a late answer counts as a duplicate.
+      StatusClient status = connector.status();
+      assertThat(status.countRecords("queued") + status.countRecords("duplicate")).isEqualTo(1);
       producer.commitTransaction();
     }
     broker.waitUntilCommitted(topic);
