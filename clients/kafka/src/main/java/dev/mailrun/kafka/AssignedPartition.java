@@ -23,7 +23,7 @@ final class AssignedPartition {
 
   final TopicPartition id;
   final Backlog backlog = new Backlog();
-  final LagEstimator lag = new LagEstimator(backlog, System.currentTimeMillis());
+  final LagEstimator lag = new LagEstimator(backlog);
   final Runnable removeGauges;
 
   @Nullable Suspension suspension;

@@ -12,17 +12,18 @@ final class LagEstimator {
   private static final long UNKNOWN = -1;
 
   private final Backlog backlog;
-  private final long assignmentMillis;
-  private long completeMillis = UNKNOWN;
+
+  /** It starts at the epoch, because a new assignment may have a backlog of any age. */
+  private long completeMillis;
+
   private long endOffset = UNKNOWN;
 
   // The oldest sample that the connector has not reached.
   private long targetOffset = UNKNOWN;
   private long targetMillis;
 
-  LagEstimator(Backlog backlog, long assignmentMillis) {
+  LagEstimator(Backlog backlog) {
     this.backlog = backlog;
-    this.assignmentMillis = assignmentMillis;
   }
 
   /** Notes that the partition ended at {@code offset}, at or after {@code sampleMillis}. */
@@ -45,8 +46,7 @@ final class LagEstimator {
 
   synchronized double computeLagSeconds(long nowMillis) {
     advanceCompleteTime();
-    long startMillis = completeMillis == UNKNOWN ? assignmentMillis : completeMillis;
-    return Math.max(nowMillis - startMillis, 0) / 1000.0;
+    return Math.max(nowMillis - completeMillis, 0) / 1000.0;
   }
 
   private void advanceCompleteTime() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class PartitionStateTest {
   private static final Sample SAMPLE = new Sample("cluster/topic", 10, 100, 0);
 
   private final Backlog backlog = new Backlog();
-  private final LagEstimator lag = new LagEstimator(backlog, 1_000_000);
+  private final LagEstimator lag = new LagEstimator(backlog);
 
   private PendingRecord readRecord(long offset, long timestamp) {
     var record =
@@ -78,6 +79,20 @@ class PartitionStateTest {
 
     assertThat(lag.computeLagSeconds(1_000_000)).isEqualTo(600);
     assertThat(lag.computeLagRecords()).isEqualTo(50);
+  }
+
+  @Test
+  void aNewAssignmentIsBehindUntilASampleOrARecordProvesOtherwise() {
+    long nowMillis = System.currentTimeMillis();
+    var partition = new AssignedPartition(new TopicPartition("t", 0), new ConnectorMetrics());
+    assertThat(partition.lag.computeLagSeconds(nowMillis)).isEqualTo(nowMillis / 1000.0);
+
+    partition.backlog.addRecords(List.of(), new OffsetAndMetadata(10));
+    partition.lag.addSample(50, nowMillis);
+    assertThat(partition.lag.computeLagSeconds(nowMillis)).isEqualTo(nowMillis / 1000.0);
+
+    partition.backlog.addRecords(List.of(), new OffsetAndMetadata(50));
+    assertThat(partition.lag.computeLagSeconds(nowMillis + 1_000)).isEqualTo(1);
   }
 
   @ParameterizedTest
