@@ -151,10 +151,14 @@ public final class S3Store implements ObjectStore {
           }
         }
       }
-      tokens =
-          listContents(page, "IsTruncated").contains("true")
-              ? listContents(page, "NextContinuationToken")
-              : List.of();
+      boolean isTruncated = listContents(page, "IsTruncated").contains("true");
+      tokens = isTruncated ? listContents(page, "NextContinuationToken") : List.of();
+      if (isTruncated && tokens.isEmpty()) {
+        throw new IOException(
+            describeFailure(
+                "LIST " + directory,
+                "a truncated page has no NextContinuationToken; the server must support ListObjectsV2"));
+      }
     } while (!tokens.isEmpty() && names.size() < maxCount);
     return names;
   }
