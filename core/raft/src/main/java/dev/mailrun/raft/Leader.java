@@ -251,15 +251,22 @@ final class Leader {
     }
   }
 
+  /** Returns null if the caller must drop the reply. */
   private @Nullable FollowerProgress recordReply(int senderId, long recoveryId) {
     FollowerProgress follower = findFollower(senderId);
-    if (follower != null) {
-      follower.silentTicks = 0;
-      follower.reportsSuspect = recoveryId != 0;
-      if (recoveryId != 0 && recoveryId != follower.recoveryId) {
-        follower.startRecovery(recoveryId, append(Entry.Type.NO_OP, ByteString.EMPTY));
-      }
+    if (follower == null) {
+      return null;
     }
+    follower.reportsSuspect = recoveryId != 0;
+    if (recoveryId != 0 && recoveryId != follower.recoveryId) {
+      // With another entry, this leader would refuse its vote to the target of the transfer. The
+      // follower repeats recoveryId in every reply, so its recovery starts after the transfer.
+      if (isTransferring()) {
+        return null;
+      }
+      follower.startRecovery(recoveryId, append(Entry.Type.NO_OP, ByteString.EMPTY));
+    }
+    follower.silentTicks = 0;
     return follower;
   }
 

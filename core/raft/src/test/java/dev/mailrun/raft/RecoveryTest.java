@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.raft.Message.VoteReply;
 import dev.mailrun.raft.Message.VoteRequest;
 import dev.mailrun.raft.TestReplica.DiskImage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +54,33 @@ class RecoveryTest {
     group.runTicks(TestGroup.SETTINGS.maxElectionTicks());
     assertThat(group.getLeaderIds()).isEmpty();
     assertThat(group.getNode(2).isSuspect()).isTrue();
+  }
+
+  @Test
+  void recoveryDoesNotFailATransfer() {
+    group.get(3).restart(DiskImage.createEmpty());
+    group.getNode(1).tick();
+    group.getNode(1).flush();
+    List<TestGroup.Envelope> heartbeats = List.copyOf(group.inFlight);
+    group.inFlight.clear();
+    heartbeats.forEach(heartbeat -> group.transmit(heartbeat, heartbeat.receiverId() == 3));
+    group.get(3).sync();
+
+    assertThat(group.getNode(1).transferLeadership(2)).isTrue();
+    group.runUntilIdle();
+
+    assertThat(group.getLeaderIds()).containsExactly(2);
+    group.runUntil(() -> !group.getNode(3).isSuspect());
+  }
+
+  @Test
+  void recoveryStartsAfterATransferTimesOut() {
+    group.getNode(2).setElectable(false);
+    assertThat(group.getNode(1).transferLeadership(2)).isTrue();
+    group.get(3).restart(DiskImage.createEmpty());
+    group.runUntil(() -> !group.getNode(3).isSuspect());
+
+    assertThat(group.getLeaderIds()).containsExactly(1);
   }
 
   @Test
