@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -126,16 +127,17 @@ public final class Main {
   /** Returns the parser for {@code arguments}. */
   public static CommandLine createCommandLine(String... arguments) {
     var commandLine = new CommandLine(new Main());
-    List<Subcommand> named =
-        SUBCOMMANDS.stream()
-            .filter(subcommand -> arguments.length > 0 && subcommand.name().equals(arguments[0]))
-            .toList();
-    for (Subcommand subcommand : named.isEmpty() ? SUBCOMMANDS : named) {
-      commandLine.addSubcommand(subcommand.name(), subcommand.type());
+    String firstArgument = arguments.length > 0 ? arguments[0] : "";
+    boolean isNamed =
+        TOOL_CLASS_NAMES.containsKey(firstArgument)
+            || SUBCOMMANDS.stream().map(Subcommand::name).anyMatch(firstArgument::equals);
+    Predicate<String> isNeeded = name -> !isNamed || name.equals(firstArgument);
+    for (Subcommand subcommand : SUBCOMMANDS) {
+      if (isNeeded.test(subcommand.name())) {
+        commandLine.addSubcommand(subcommand.name(), subcommand.type());
+      }
     }
-    if (named.isEmpty()) {
-      addTools(commandLine);
-    }
+    TOOL_CLASS_NAMES.keySet().stream().filter(isNeeded).forEach(name -> addTool(commandLine, name));
     addHelpOptions(commandLine);
     String version = Main.class.getPackage().getImplementationVersion();
     commandLine.getCommandSpec().version("mailrun " + Objects.toString(version, "(unpackaged)"));
@@ -144,12 +146,9 @@ public final class Main {
         .setExecutionExceptionHandler(Main::reportFailure);
   }
 
-  private static void addTools(CommandLine commandLine) {
-    TOOL_CLASS_NAMES.forEach(
-        (name, className) -> {
-          Class<?> type = Class.forName(Main.class.getModule(), className);
-          commandLine.addSubcommand(name, type == null ? AbsentToolCommand.class : type);
-        });
+  private static void addTool(CommandLine commandLine, String name) {
+    Class<?> type = Class.forName(Main.class.getModule(), TOOL_CLASS_NAMES.get(name));
+    commandLine.addSubcommand(name, type == null ? AbsentToolCommand.class : type);
   }
 
   private static void addHelpOptions(CommandLine commandLine) {
