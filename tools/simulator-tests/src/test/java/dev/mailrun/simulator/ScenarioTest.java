@@ -29,6 +29,12 @@ class ScenarioTest {
   }
 
   @Test
+  void floodOverloadsOnePartitionOfAClusterThatHasSplit() {
+    assertThat(Simulation.run(Scenario.ZONE_OVERLOAD, 7131, null).counters())
+        .containsKey("zone.overloaded");
+  }
+
+  @Test
   void slowMachinesStopSettingTheTailLatency() {
     runSeeds(_ -> Scenario.MIXED_SPEEDS, 4);
   }

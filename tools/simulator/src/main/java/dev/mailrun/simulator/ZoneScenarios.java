@@ -8,6 +8,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
+import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.ClusterShape;
 import dev.mailrun.simulator.cluster.DrawnLimits;
 import dev.mailrun.simulator.cluster.Gateway;
@@ -115,7 +116,7 @@ final class ZoneScenarios {
   static void returnBesideOverload(Simulation simulation) {
     var scenario = new ZoneScenarios(simulation);
     List<Gateway> clients = simulation.cluster.getClients();
-    int endSlot = Slots.COUNT / simulation.cluster.getShape().partitionCount() / 2;
+    int endSlot = scenario.getEndSlotOfFirstPartition() / 2;
     List<String> floodedRunIds = scenario.startRuns("flood-", FLOOD_SEND_COUNT, endSlot);
     clients.stream().skip(1).forEach(scenario::startLoad);
     scenario.cutZone(/* areWorkersLate= */ false);
@@ -136,6 +137,18 @@ final class ZoneScenarios {
     simulation.scheduler.runFor(Latency.ofMillis(0, 12_000).draw(simulation.random));
     scenario.saturateNodes();
     scenario.awaitReturn();
+  }
+
+  /** A cluster with few initial partitions has split them by the time its placement settles. */
+  private int getEndSlotOfFirstPartition() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.listReplicas().stream())
+        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+        .map(ReplicaStatus::slots)
+        .filter(slots -> slots.firstSlot() == 0)
+        .findFirst()
+        .orElseThrow()
+        .endSlot();
   }
 
   private void saturateNodes() {
