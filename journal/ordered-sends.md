@@ -44,6 +44,10 @@ price is that a send behind another waits up to one more round trip.
 A caller cannot stop sending at the instant of a failure, since its future completes on another
 thread. So the run's sends are refused for 100 ms more, or until the failed one is repeated.
 
+Those 100 ms first counted from the failure on the I/O thread. In a rolling upgrade on an overloaded machine, a client of 0.3.0 completed the first failed future
+about 280 ms later, and 2 of 17,000 pipelined sends overtook a failed one. The time now counts from when the caller has the results of all its open sends to the run.
+A longer constant would only have moved the limit. Counting the refused later sends as open would block a steady sender for good, so they do not count.
+
 ## Results
 
 Three nodes on a shared machine, one run, 40,000 sends of 1 KB with 2,000 in flight, four times in a

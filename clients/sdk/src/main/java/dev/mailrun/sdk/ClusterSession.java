@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -51,13 +52,30 @@ final class ClusterSession implements RequestSession {
   /** Calls {@code callback} once: on the I/O thread, or in this frame if the queue is full. */
   @Override
   public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
-    LongConsumer action = callNanos -> cluster.submit(command, callNanos, timeoutNanos, callback);
+    submit(command, timeoutNanos, Runnable::run, callback);
+  }
+
+  @Override
+  public void submit(
+      Command command, long timeoutNanos, Executor executor, Consumer<CommandResult> callback) {
+    Consumer<CommandResult> deliver =
+        result ->
+            executor.execute(
+                () -> {
+                  if (command.hasSend()) {
+                    submissions.recordDelivery(command);
+                  }
+                  callback.accept(result);
+                });
+    LongConsumer action = callNanos -> cluster.submit(command, callNanos, timeoutNanos, deliver);
     CommandResult refusal =
         command.hasSend()
             ? submissions.offerSend(command, action)
             : submissions.offerCall(command, action);
-    if (refusal != null) {
-      callback.accept(refusal);
+    if (refusal != null && SubmissionQueue.isRefusalBehind(refusal)) {
+      executor.execute(() -> callback.accept(refusal));
+    } else if (refusal != null) {
+      deliver.accept(refusal);
     }
   }
 

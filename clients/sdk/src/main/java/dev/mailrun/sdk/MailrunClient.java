@@ -543,7 +543,8 @@ public final class MailrunClient implements AutoCloseable {
     session.submit(
         addHeaders(command),
         timeoutNanos,
-        result -> runCallback(callerLoader, () -> completeFuture(future, interpreter, result)));
+        action -> runCallback(callerLoader, action),
+        result -> completeFuture(future, interpreter, result));
     return future;
   }
 

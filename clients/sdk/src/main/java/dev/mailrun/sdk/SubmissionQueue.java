@@ -48,7 +48,11 @@ final class SubmissionQueue {
     return null;
   }
 
-  /** Does the same as {@link #offerCall}, and also refuses the sends behind a refused one. */
+  /**
+   * Does the same as {@link #offerCall}, and also refuses the sends behind a refused one. Unless
+   * the result {@linkplain #isRefusalBehind is such a refusal}, {@link #recordDelivery} must
+   * follow.
+   */
   synchronized @Nullable CommandResult offerSend(Command send, LongConsumer action) {
     requireOpen();
     long nowNanos = loop.getNanoTime();
@@ -56,11 +60,21 @@ final class SubmissionQueue {
     if (refusal != null) {
       return refusal;
     }
+    failures.recordOpenSend(send);
     refusal = offerCall(send, action);
     if (refusal != null) {
       failures.recordFailure(send, refusal, nowNanos);
     }
     return refusal;
+  }
+
+  /** Such a refusal does not prolong the failure, or a steady sender would never get through. */
+  static boolean isRefusalBehind(CommandResult refusal) {
+    return !refusal.equals(QUEUE_FULL);
+  }
+
+  synchronized void recordDelivery(Command send) {
+    failures.recordDelivery(send, loop.getNanoTime());
   }
 
   /**

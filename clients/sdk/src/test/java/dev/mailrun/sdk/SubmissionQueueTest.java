@@ -1,6 +1,8 @@
 package dev.mailrun.sdk;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
@@ -62,6 +64,24 @@ class SubmissionQueueTest {
     loop.advance(0);
 
     assertThat(executedNames).endsWith("call", "first", "second");
+  }
+
+  @Test
+  void failureBlocksLaterSendsUntil100MillisecondsAfterItsDelivery() {
+    loop.advance(0);
+    assertThat(offerSend("first")).isNull();
+    var refusal = CommandResult.newBuilder().setCode(RESULT_CODE_OVERLOADED).build();
+    queue.recordFailure(createSend("first"), refusal);
+
+    loop.advance(SECONDS.toNanos(5));
+    assertThat(offerSend("second")).matches(SubmissionQueue::isRefusalBehind);
+    loop.advance(SECONDS.toNanos(5));
+    queue.recordDelivery(createSend("first"));
+    loop.advance(MILLISECONDS.toNanos(99));
+    assertThat(offerSend("third")).isNotNull();
+
+    loop.advance(MILLISECONDS.toNanos(1));
+    assertThat(offerSend("fourth")).isNull();
   }
 
   @Test
