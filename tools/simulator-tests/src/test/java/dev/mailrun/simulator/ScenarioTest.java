@@ -59,6 +59,12 @@ class ScenarioTest {
   }
 
   @Test
+  void forkedNodeAnswersPollsWhileEachDecisionDiscardsItsCurrentLearner() {
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.FORK_ACROSS_MOVES, 42_000_457, null));
+  }
+
+  @Test
   void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
     runSeeds(_ -> Scenario.SWEEP_AFTER_POWER_LOSS, 4);
   }

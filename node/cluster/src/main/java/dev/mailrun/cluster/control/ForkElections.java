@@ -171,7 +171,9 @@ final class ForkElections {
     decision.truncatedGroupIds().forEach(replicas::discardUncommittedSplit);
     electableGroupIds.addAll(decision.electableGroupIds());
     discardedGroupIds.addAll(decision.discardedGroupIds());
-    prepared = discardedGroupIds.isEmpty();
+    // Each decision can name a member that needs no reset. If that cleared the flag until the next
+    // tick, the polls of the other nodes could miss the short intervals in which it is set.
+    prepared = discardedGroupIds.isEmpty() || replicas.resetSuspectMembers(discardedGroupIds);
     replicas.restrictSuspectCandidates(electableGroupIds::contains);
     decision.electableGroupIds().forEach(replicas::campaignAsLearner);
   }
