@@ -3,8 +3,11 @@ package dev.mailrun.simulator;
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.PartitionInfo;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.ClusterShape;
@@ -21,9 +24,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An operator starts copies of a loaded cluster's nodes. The cluster must keep every promise. */
 final class CopyScenarios {
@@ -145,16 +150,16 @@ final class CopyScenarios {
     }
     simulation.scheduler.runFor(Duration.ofSeconds(3));
     deliveries.startFork(fork);
-    QueryResult result = describeRun(simulation, fork.getFirst(), "run-1", REFUSAL_TIMEOUT);
-    if (result.getMessage().contains("lost deliveries")) {
-      deliveries.checkRefusal("run-1");
+    Optional<String> refusedRunId = findRefusedRunId(simulation, fork.getFirst());
+    if (refusedRunId.isPresent()) {
+      deliveries.checkRefusal(refusedRunId.get());
       simulation.scheduler.trace("the operator accepts the loss");
       fork.forEach(SimulatedNode::kill);
       fork.forEach(node -> factory.forkAgain(node, "lossy", /* acceptsDataLoss= */ true));
       fork.forEach(SimulatedNode::start);
       simulation.scheduler.runFor(Duration.ofSeconds(3));
-      result = describeRun(simulation, fork.getFirst(), "run-1");
     }
+    QueryResult result = describeRun(simulation, fork.getFirst(), "run-1");
     if (!result.getRun().hasOpenWait()) {
       throw new Violation("fork", "the fork has lost a run, or fired its timeout: " + result);
     }
@@ -168,6 +173,31 @@ final class CopyScenarios {
     checkConnections(fork.getFirst(), 0);
     fork.forEach(SimulatedNode::kill);
     simulation.heal();
+  }
+
+  /** Queries every partition, because the change feed needs all of them. */
+  private static Optional<String> findRefusedRunId(Simulation simulation, SimulatedNode node) {
+    Stream<String> probeRunIds =
+        Objects.requireNonNull(Objects.requireNonNull(node.getMember()).getMap())
+            .getPartitionsList()
+            .stream()
+            .map(CopyScenarios::findRunIdInPartition);
+    return Stream.concat(Stream.of("run-1"), probeRunIds)
+        .filter(
+            runId ->
+                describeRun(simulation, node, runId, REFUSAL_TIMEOUT)
+                    .getMessage()
+                    .contains("lost deliveries"))
+        .findFirst();
+  }
+
+  private static String findRunIdInPartition(PartitionInfo partition) {
+    var slots = new SlotRange(partition.getFirstSlot(), partition.getEndSlot());
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> "probe-" + index)
+        .filter(runId -> slots.contains(Slots.computeSlot(runId)))
+        .findFirst()
+        .orElseThrow();
   }
 
   static ClusterShape drawForkShape(RandomGenerator random) {
