@@ -130,7 +130,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The event loop's CPU for a send](event-loop-cpu.md)
 - [One process uses its machine](several-loops.md)
 - [The time until a node's code is compiled](compilation.md)
-- [Why a send costs more than in 0.3.0](send-cost.md)
+- [Why a send cost more than in 0.3.0](send-cost.md)
 - [The cost of a long run's event in steady state](long-run-cost.md)
 - [Appending to a run, and touching a payload once](appending-runs.md)
 - [The latency tail on two cores](tail-latency.md)

@@ -1,42 +1,119 @@
-# Why a send costs more than in 0.3.0
+# Why a send cost more than in 0.3.0
 
 ## Problem
 
-Three figures were worse than before, without a known cause: the CPU of a `long` send, the peak on eight cores, and the time that 1,500 long runs took to close.
-The targets remain 50 µs and 70,000 sends/s for `long`. **Both are missed, and a send still costs more than in 0.3.0.**
+At deb0191b, a `long` send took 164, 153 and 146 µs of server CPU, against 124, 121 and 124 in 0.3.0. Workers took 57 against 43, and goodput under overload was 28% lower.
+The profile was flat. The targets are 50 µs and 70,000 sends/s.
 
-## The CPU of a send
+**A `long` send now costs about what it did in 0.3.0. Its goodput under overload is still 13% lower, `short` is still slower, and both targets are missed.**
 
-Three nodes of two cores on an otherwise idle VM, with the AOT cache of each build, and the [documented command](../docs/performance.md#compared-with-030) with 12 s
-measured. The builds alternated. No answer was wrong.
+## Method
 
-| | 0.3.0 | deb0191b |
-|---|---|---|
-| At 25,000/s: server µs a send | 124, 121, 124 | 164, 153, 146 |
-| Worker µs | 42, 43, 45 | 59, 57, 49 |
-| Ack p99, ms | 27, 27, 29 | 41, 28, 37 |
-| Send-to-handler p99, ms | 36, 32, 38 | 63, 80, 60 |
-| At 70,000/s: acknowledged a second | 42,100; 48,600; 47,500 | 31,000; 34,200; 40,100 |
+Equal builds differ by up to 20% between runs, even on an otherwise idle VM of 32 AMD EPYC cores. So two clusters of three two-core nodes ran at the same time on its two halves, and
+swapped halves between runs. Each **pair** had 20,000 sends/s for 10 s after 35 s of warm-up, and then a surge. The CPU of each thread came from `/proc`. Pairs of the same two builds mostly agree within 3%.
 
-That is 24% more by the medians. The first run of the new build waited 2.3 s for its host. With only a twentieth of the remaining runs checked, other VMs gave 131 to 137 µs, three times with 4,000 runs and once with 10,000.
+Profiles on a busy machine misled me for the first half hour. The optimizing compiler has a low priority and never finished there, and the workers fell behind, so they showed slow code on the path for backlogs.
 
-[Compilation](compilation.md) is 20 to 40 µs of a figure from the first minute, but 0.3.0 pays for that too, so it does not explain the difference. Profiles show these additions. I did
-not bisect, and they are estimates from shares of a profile:
+## Where a send's time goes
 
-| Addition | µs a send |
-|---|---|
-| Archiving: zstd 3, the reads with their own execution 3.5, the command 2, files 3. A purge of 0.3.0 cost part of that | 12 |
-| The state file at each sync of the log, before its calls of `stat` were halved | 2 |
-| Clock rounds and signed disk marks | Not separated at this rate; 6 at 6,000 sends/s |
+µs for a `long` send. The first column of figures is from one run; the others are one pair, on another VM, which waited under 1 s for its host.
 
-The threads are not the cause. Each row is one run on one VM, at 25,000 sends/s and then 70,000. The workers' CPU shows how fast the VM was in that run.
-
-| Threads of a node | Server µs | Worker µs | Acknowledged of 70,000/s |
+| Threads | Before (8900dbf0) | 0.3.0 | After |
 |---|---|---|---|
-| **Node loop, I/O loop and jobs** | 135 | 51 | 43,600 |
-| The I/O loop polls as rarely as the node loop | 147 | 55 | 31,900 |
-| Jobs without an I/O loop | 154 | 62 | 29,700 |
-| One loop | 135 | 50 | 34,500 |
+| Node loop | 59.0 | 90.8 | 91.2 |
+| I/O loop | 30.0 | | |
+| Jobs | 19.6 | | 0 |
+| Store | 19.0 | 19.0 | 20.7 |
+| Write-ahead log | 11.5 | 11.3 | 11.5 |
+| Flushes, with the archive's files | 4.7 | Under 0.5 | 4.6 |
+| Reads for archiving | 3.8 | | 3.2 |
+| Other reads and scans | 3.0 | 4.1 | 3.5 |
+| RocksDB | 3.3 | 3.0 | 2.8 |
+| Garbage collection | 1.2 | 0.8 | 1.2 |
+| Compilers | 10.6 | 10.0 | 8.9 |
+| **All** | **166** | **141** | **149** |
+| Of which in the kernel | | 30 | 36 |
+
+That is the worse of the two last pairs; the other had 140 and 144. Both releases allocate 74 KB a send, and make about 0.5 disk writes. Each node's loop and log thread each wake 1,000 to 1,400 times a second.
+
+## Causes and changes
+
+| Cause | Evidence | Change | Own gain |
+|---|---|---|---|
+| **The I/O loop and jobs, on two cores** | One pair: 179 µs, and 160 with `--cores 1`. The three threads took 118, and one loop 97 | An I/O loop needs four cores. Jobs leave the loop only while it is saturated (b1b5474e) | 18 µs. Six pairs with 0.3.0 then had ratios of 0.98 to 1.01, and one of 1.08 on a contended host |
+| **Archiving during a surge** | Per send, the store thread took 50 µs in a surge, against 21 to 30 in 0.3.0 | It is deferred while admission refuses commands, for up to 30 s (a8a24019) | Goodput rose from 0.73 to 0.82 of 0.3.0's, to 0.89 to 0.93 |
+| **A worker's growing heap** | 3,700 to 47,000 page faults a second in four runs of six, against one of six for 0.3.0. A worker now allocates less, which probably prolongs the growth | A young generation of at most 256 MB (191205ee) | Under 30 faults a second in six runs of six |
+| A snapshot of the store for each query's items | A profile | None is opened (aeed8550) | About 3 µs of the scan thread on `short`, between two VMs |
+| A new MAC for each disk mark; a cursor for most archived runs | A profile | b704976c | Below the noise |
+
+An earlier version of this entry said that the threads were not the cause. It rested on one run of each variant, whose differences were those of the VM. Jobs and the I/O loop probably
+cost so much because a command's objects move between the caches of two cores; the VM has no counters to show it. Nodes with more than two cores share jobs from half load, and were not measured again.
+
+The generator ends a run after 50 offered events, so a surge closes runs 3.5 times as fast, however few sends are accepted. 0.3.0 purges those runs 30 s later, after the measurement. Deferring moves the archiving there too:
+it helps in a surge, and not in a lasting overload.
+
+### Not kept
+
+| Idea | Result |
+|---|---|
+| The default inlining | The loops took 5% less in one pair, and the compiler 59 µs instead of 9 |
+| `-XX:AllocatePrefetchInstr=3`, since the default on AMD is a non-temporal prefetch | Ratios of 1.01 and 1.01, as without it |
+| A leader delays its own sync until the next message of a peer | The log thread woke 3,400 times a second instead of 3,600. The second peer's entries still need another sync |
+| All syncs wait until a quarter of the linger has passed (f11fca70, removed by e9b66bd7) | Ratios of 1.02 and 0.98, against 1.03 and 1.06, at the same latency. That is two pairs, without a failover or a larger cluster. It is the next thing to try |
+
+## The result
+
+The releases alternated, with their AOT caches and a retention of 30 s. The new build is aeed8550, before a rebase. No answer was wrong. `long` ran alone, with 10,000 runs,
+12 s at 25,000 sends/s and 8 s at 70,000.
+
+| `long` | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Server µs a send | 120, 139, 146 | 135, 130, 128 |
+| Worker µs | 41, 55, 50 | 52, 48, 54 |
+| Ack p99, ms | 28, 32, 39 | 30, 30, 26 |
+| Send-to-handler p99, ms | 32, 43, 98 | 51, 65, 52 |
+| In the surge: acknowledged a second | 45,900; 43,400; 42,500 | 34,900; 37,900; 42,800 |
+| Ack p99, ms | 471, 942, 803 | 643, 500, 518 |
+| Send-to-handler p99, s | 1.3, 1.4, 1.5 | 4.8, 4.9, 4.4 |
+
+The new build read only a twentieth of the runs that remained at the end, so its handler latencies give more weight to busy runs. I do not know how much of their difference that explains.
+
+`short` had 100,000 runs, 10 s at 20,000 sends/s and 6 s at 100,000. Two clusters ran at once: in one, the generator described each run 3 s after its end. The first runs of 0.3.0 waited 657 s for their host.
+
+| `short` | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Each closed run is read: server µs a send | 228, 145, 142 | 175, 178, 158 |
+| Acknowledged a second in the surge | 34,000; 44,600; 49,900 | 27,700; 28,400; 36,800 |
+| None is read: server µs | 208, 131, 139 | 144, 144, 133 |
+| Acknowledged a second in the surge | 17,000; 46,200; 51,600 | 34,200; 31,700; 42,500 |
+
+0.3.0's compiler took 26 to 34 µs of such figures, and the new one's 7 to 13, so **the difference between warm nodes is about 20 µs larger.** `webhook`, `long-plain`, failovers and aged clusters were not measured with these changes.
+
+## What stands in the way
+
+**`short` pays for the archive.** It closes a run for every 3.5 sends, in the closing command, which cannot be deferred.
+
+| Threads, µs a `short` send in one pair | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Store and flushes | 15 | 35 |
+| Reads and scans, for describing each closed run | 9 | 36 |
+
+A description reads a block of 16 KB from each of two files, decompresses both, and opens one of the files each time. That takes about 90 µs. Smaller blocks, or keeping the newest rows in memory, would
+trade it for disk space or heap. Neither was built.
+
+**No part of a `long` send is large.** These are shares of a profile of one unreplicated, overloaded node, whose loop took 87 µs a send:
+
+| Part of the node loop | Share |
+|---|---|
+| Decoding and encoding records | 24% |
+| The rules of sends and commits | 17% |
+| Sealing | 12% |
+| Parsing, validating and admitting requests | 11% |
+| Encoding and compressing entries | 6% |
+| Archiving; queries; building tasks; answers | 3 to 4% each |
+
+No method exceeds 6%, and most of the leading ones are the first to touch an object. The threads besides the loop and the compilers already take 47 µs. So 50 µs needs both a log that is the store, and commands, tasks and records
+without protobuf's objects. [The appending layout](appending-runs.md) shows why the first is hard.
 
 ## Eight cores
 
@@ -59,21 +136,3 @@ Each row is one run, with all processes on four busy cores. Only the first had t
 
 I expected the first change to halve the time, and it changed nothing that I could measure. Reads are still four times slower while the archiving lasts. A command
 cannot yield, and reusing the result of the reads' execution would need proof that no buffered write has changed an item.
-
-## What prevents 50 µs
-
-The profile is flat. On one unreplicated node at 9,000 sends/s, which took 130 µs a send, no method had more than 5%.
-
-| Part | µs |
-|---|---|
-| Executing sends and commits, without sealing | 20 |
-| Sealing | 11 |
-| Decoding, encoding and compressing the record | 12 |
-| Parsing, validating and encoding requests, entries and frames | 16 |
-| Archiving | 10 |
-
-Removing the record's rewrite and sealing entirely would leave over 100 µs. A redesign must therefore also replace protobuf's objects in requests, commands and tasks, and
-was not attempted. A replica still writes 2 KB of records a send.
-
-Archive files are now written without intermediate copies (34aeecd8), which were 8 of the 91 KB that a send allocated. A later profile had 74 KB, but under less overload. The CPU of that change, and of
-the single `stat`, is below the noise.
