@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -192,6 +193,7 @@ final class ContinuousBackupTest {
     List<String> arguments = new ArrayList<>(selection);
     arguments.add("--verify-only");
     assertThat(restoreBackup(target, arguments).exitCode()).isZero();
+    checkManifestIsReadAgain(target, store, backup, arguments);
     // The newest chunk up to the chosen backup has a change that the restore needs.
     String clusterDirectory = "data/" + backup.path("clusterId").asText();
     String endName = clusterDirectory + "/" + backup.path("backupId").asText() + "/marker";
@@ -217,6 +219,26 @@ final class ContinuousBackupTest {
     assertThat(withCorruption.error()).contains(name + " is corrupt");
     assertThat(withLoss.exitCode()).isEqualTo(1);
     assertThat(withLoss.error()).contains(name + " is missing");
+  }
+
+  /** The nodes have the manifest in memory, from the verification before. */
+  private static void checkManifestIsReadAgain(
+      TestCluster target, ObjectStore store, JsonNode backup, List<String> arguments)
+      throws IOException {
+    String name =
+        store
+            .listObjects("manifests/" + backup.path("clusterId").asText(), Integer.MAX_VALUE)
+            .stream()
+            .filter(each -> each.contains(backup.path("backupId").asText()))
+            .findFirst()
+            .orElseThrow();
+    byte[] intact = Objects.requireNonNull(store.getObject(name));
+
+    store.putObject(name, Arrays.copyOf(intact, intact.length / 2));
+    Result result = restoreBackup(target, arguments);
+    store.putObject(name, intact);
+
+    assertThat(result.error()).contains(name + " is corrupt");
   }
 
   private static Result restoreBackup(TestCluster target, List<String> options) {

@@ -324,9 +324,10 @@ final class ContinuousBackupScenario {
   private static void pollRanges(RestoreService service, BackupName name, Set<SlotRange> ranges) {
     service.findBackup(
         name.id(),
+        "restore",
         found -> {
           for (SlotRange range : ranges.stream().limit(RestoreService.MAX_JOBS + 1).toList()) {
-            RangeLoad load = service.pollLoad(found.orElseThrow(), range, false);
+            RangeLoad load = service.pollLoad(found.orElseThrow(), "restore", range, false);
             if (load != null
                 && load.isDone()
                 && load.getReadFailure() == null

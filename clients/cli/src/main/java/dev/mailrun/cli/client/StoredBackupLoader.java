@@ -10,6 +10,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ final class StoredBackupLoader {
   private static final int MAX_FAILURES = 30;
   private static final int PROGRESS_STEPS = 10;
 
+  private final String attemptId = UUID.randomUUID().toString();
   private final ObjectNode manifest;
   private final List<ApiClient> nodes;
 
@@ -58,7 +60,9 @@ final class StoredBackupLoader {
     manifest =
         (ObjectNode)
             RestoreCommand.callWithRetry(
-                client, ApiRequest.of("GET", "v1", "stored-backups", backupId));
+                client,
+                ApiRequest.of("GET", "v1", "stored-backups", backupId)
+                    .withParameter("attemptId", attemptId));
     nodes =
         cluster
             .path("nodes")
@@ -134,6 +138,7 @@ final class StoredBackupLoader {
     String backupId = manifest.path("backupId").asText();
     ApiRequest request =
         ApiRequest.of("POST", "v1", "stored-backups", backupId, "ranges", rangeIndex)
+            .withParameter("attemptId", attemptId)
             .withParameter("verifyOnly", isVerifyOnly);
     for (int failureCount = 0; ; Thread.sleep(POLL_INTERVAL)) {
       try {

@@ -25,12 +25,14 @@ public final class RestoreService {
   private static final long HOLD_RENEWAL_NANOS = MINUTES.toNanos(5);
   private static final Logger LOG = LoggerFactory.getLogger(RestoreService.class);
 
-  private record LoadKey(BackupName name, SlotRange range, boolean isVerifyOnly) {}
+  private record LoadKey(
+      BackupName name, String attemptId, SlotRange range, boolean isVerifyOnly) {}
 
   private final BackupEnvironment environment;
   private final ClusterClient client;
   private final Map<LoadKey, RangeLoad> loads = new LinkedHashMap<>();
   private @Nullable StoredBackup opened;
+  private String openedAttemptId = "";
   private long holdNanos;
   private int readCount;
 
@@ -46,13 +48,19 @@ public final class RestoreService {
   /**
    * Finds a restorable backup. The last one stays open, with its chain. Pruning spares a backup
    * while calls for it continue.
+   *
+   * @param attemptId identifies one execution of a command. Another one reads the manifests again,
+   *     since they may have been damaged or repaired in between
    */
   public void findBackup(
       String backupId,
+      String attemptId,
       Consumer<Optional<StoredBackup>> onSuccess,
       Consumer<IOException> onFailure) {
     long nowNanos = environment.loop().getNanoTime();
-    if (opened != null && opened.getName().id().equals(backupId)) {
+    if (opened != null
+        && opened.getName().id().equals(backupId)
+        && openedAttemptId.equals(attemptId)) {
       BackupName name = opened.getName();
       if (nowNanos - holdNanos > HOLD_RENEWAL_NANOS) {
         holdNanos = nowNanos;
@@ -72,8 +80,11 @@ public final class RestoreService {
           return Optional.<StoredBackup>empty();
         },
         found -> {
-          opened = found.orElse(opened);
-          holdNanos = found.isPresent() ? nowNanos : holdNanos;
+          if (found.isPresent()) {
+            opened = found.get();
+            openedAttemptId = attemptId;
+            holdNanos = nowNanos;
+          }
           onSuccess.accept(found);
         },
         onFailure);
@@ -118,10 +129,12 @@ public final class RestoreService {
 
   /**
    * Returns the load of one of {@link #listRanges}, and starts it if there is none. A load that is
-   * done is returned only once. Returns null while {@link #MAX_JOBS} others are running.
+   * done is returned only once, and only for its {@code attemptId}. Returns null while {@link
+   * #MAX_JOBS} others are running.
    */
-  public @Nullable RangeLoad pollLoad(StoredBackup backup, SlotRange range, boolean isVerifyOnly) {
-    var key = new LoadKey(backup.getName(), range, isVerifyOnly);
+  public @Nullable RangeLoad pollLoad(
+      StoredBackup backup, String attemptId, SlotRange range, boolean isVerifyOnly) {
+    var key = new LoadKey(backup.getName(), attemptId, range, isVerifyOnly);
     RangeLoad load = loads.get(key);
     if (load != null) {
       if (load.isDone()) {

@@ -21,6 +21,7 @@ import dev.mailrun.server.backup.StoredBackup;
 import dev.mailrun.server.backup.format.Manifest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +39,10 @@ final class StoredBackupRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.of(GET, PATH, Permission.ADMIN, this::listBackups),
-        Route.of(GET, PATH + "/{backupId}", Permission.ADMIN, this::describeBackup),
+        Route.of(GET, PATH + "/{backupId}", Permission.ADMIN, this::describeBackup)
+            .withQueryParameters("attemptId"),
         Route.of(POST, PATH + "/{backupId}/ranges/{index}", Permission.ADMIN, this::loadRange)
-            .withQueryParameters("verifyOnly"));
+            .withQueryParameters("attemptId", "verifyOnly"));
   }
 
   static void writeHealth(JsonGenerator json, BackupService.@Nullable Health health)
@@ -105,7 +107,9 @@ final class StoredBackupRoutes {
           }
           exchange.respond(
               describeLoad(
-                  requireService().pollLoad(backup, ranges.get((int) index), isVerifyOnly)));
+                  requireService()
+                      .pollLoad(
+                          backup, getAttemptId(exchange), ranges.get((int) index), isVerifyOnly)));
         });
   }
 
@@ -134,6 +138,7 @@ final class StoredBackupRoutes {
     requireService()
         .findBackup(
             backupId,
+            getAttemptId(exchange),
             exchange.guard(
                 found ->
                     callback.accept(
@@ -144,6 +149,10 @@ final class StoredBackupRoutes {
                                     "not_found",
                                     "The node's backup-location has no backup " + backupId)))),
             failure -> exchange.respond(createProblem(failure).toResponse()));
+  }
+
+  private static String getAttemptId(Exchange exchange) {
+    return Objects.requireNonNullElse(exchange.getQueryParameter("attemptId"), "");
   }
 
   private RestoreService requireService() {

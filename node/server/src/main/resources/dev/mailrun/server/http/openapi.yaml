@@ -1109,6 +1109,7 @@ paths:
       x-right: admin
       parameters:
         - $ref: "#/components/parameters/backupId"
+        - $ref: "#/components/parameters/attemptId"
       responses:
         "200":
           description: The backup, with all its fields.
@@ -1129,6 +1130,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/backupId"
         - {name: index, in: path, required: true, description: Below rangeCount., schema: {type: integer}}
+        - $ref: "#/components/parameters/attemptId"
         - {name: verifyOnly, in: query, description: Reads the range and loads nothing., schema: {type: boolean}}
       responses:
         "200":
@@ -1295,6 +1297,11 @@ components:
       in: query
       description: Only runs that closed before this time.
       schema: {type: integer, minimum: 0}
+    attemptId:
+      name: attemptId
+      in: query
+      description: Identifies one restore or verification. The node reuses only what it has read for the same one.
+      schema: {type: string}
     backupId:
       name: backupId
       in: path
