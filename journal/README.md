@@ -168,6 +168,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Review of the release: connectors, replication, backups and the migration](review-of-the-release.md)
 - [Review of changed tests and of versions 1 and 2, up to 4de6d4b8](review-of-tests-and-versions.md)
 - [The deterministic simulator](simulator.md)
+- [The simulator's seeds for 0.4.0](seeds-of-the-release.md)
 - [Independent reading of the record log and the hot path](store-review.md)
 - [Independent review of changed tests](test-review.md)
 - [Trial: a return-and-refund flow](return-and-refund-trial.md)

@@ -102,4 +102,28 @@ class ScenarioTest {
         .as("percent of the rate")
         .isGreaterThanOrEqualTo(90);
   }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/seeds-of-the-release.md#open-failures",
+      messagePattern = "zone: a send got \\w+ after 5\\d{3} ms")
+  void commandsAreAnsweredWithin5SecondsWhileSaturatedNodesBecomeSlowInTurn() {
+    Simulation.run(Scenario.ZONE_SATURATION, 7_114, null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/seeds-of-the-release.md#open-failures",
+      messagePattern = "capacity: .* leader changes")
+  void nodeNearTheLatencyLimitCausesFewLeaderChanges() {
+    Simulation.run(Scenario.MIXED_SPEEDS, 7_108, null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/seeds-of-the-release.md#open-failures",
+      messagePattern = "P7: .* ms late")
+  void leaderWithoutWorkersTransfersInTimeIfItsGossipIsInPhaseWithItsPeer() {
+    Simulation.run(Scenario.NO_WORKER_PATH, 42_006_712, null);
+  }
 }
