@@ -136,6 +136,10 @@ class OperatorInterfaceTest {
         .contains("reset_refused", "closedAt");
     assertThat(run("reset", "bad-1", "--new-idempotency-keys"))
         .isEqualTo("Reset bad-1 to position 1");
+    assertThat(run("reset", "bad-3", "--position=0", "--force"))
+        .isEqualTo("Reset bad-3 to position 0");
+    assertThat(run("describe", "bad-3", "--wait=60s")).contains("failed", "1 to position 0");
+    assertThat(run("history", "bad-3", "--reset=1")).contains("claim bad-3", "charge", "book");
 
     List<String> shardedIds = new ArrayList<>();
     for (int index = 0; index < 7; index++) {

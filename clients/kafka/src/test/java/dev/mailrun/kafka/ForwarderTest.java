@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAUTHENTICATED;
@@ -104,13 +105,14 @@ class ForwarderTest {
 
   private final class Instance {
     final Backlog backlog = new Backlog();
+    final ConnectorMetrics metrics = new ConnectorMetrics();
     final Forwarder forwarder =
         new Forwarder(
             loop,
             new ModelCluster(),
             (pending, _, _) -> deadLetters.add(pending),
             new Forwarder.Settings(null, Duration.ofSeconds(60)),
-            new ConnectorMetrics(),
+            metrics,
             new Health());
     int nextOffset;
 
@@ -166,6 +168,19 @@ class ForwarderTest {
     assertThat(mailboxes.values().stream().mapToInt(Set::size).sum()).isEqualTo(runIds.size());
     mailboxes.values().forEach(mailbox -> assertThat(List.copyOf(mailbox)).isSorted());
     assertThat(deadLetters).isEmpty();
+  }
+
+  @Test
+  void countsQueuedRecordsApartFromDuplicates() {
+    responder = send -> send.getRunId().equals("new") ? RESULT_CODE_QUEUED : RESULT_CODE_DUPLICATE;
+    var instance = new Instance();
+    instance.readRecords(List.of("new", "new", "repeated"));
+    advanceMillis(1_000);
+
+    assertThat(instance.metrics.formatMetrics().lines())
+        .contains(
+            "mailrun_kafka_records_total{outcome=\"queued\"} 2.0",
+            "mailrun_kafka_records_total{outcome=\"duplicate\"} 1.0");
   }
 
   @Test

@@ -173,6 +173,35 @@ class MailrunClientTest {
   }
 
   @Test
+  void failedSendBlocksItsRunUntilTheCallbackExecutorDeliversTheFailure() throws Exception {
+    var callbacks = new LinkedBlockingQueue<Runnable>();
+    client.close();
+    client =
+        MailrunClient.builder(ConnectionOptions.of(node.address))
+            .requestTimeout(Duration.ofMillis(500))
+            .callbackExecutor(callbacks::add)
+            .build();
+    CompletableFuture<SendResult> unanswered = sendPaymentAsync();
+    Runnable delivery = callbacks.take();
+    answerWith(ResultCode.RESULT_CODE_ACCEPTED);
+
+    Thread.sleep(300); // Exceeds the 100 ms for which a delivered failure blocks the run.
+    assertThat(client.send("order", PAYMENT, new Payment(6), ReferenceId.of("evt_2")))
+        .isInstanceOfSatisfying(
+            SendResult.Refused.class,
+            refusal -> assertThat(refusal.message()).contains("An earlier send to the run failed"));
+
+    delivery.run();
+    assertThat(unanswered).isDone();
+    // The test's timeout ends this loop if the failure stays in force.
+    while (node.requests.stream()
+        .noneMatch(request -> request.getCommand().getSend().getReferenceId().equals("evt_3"))) {
+      var unused = client.sendAsync("order", PAYMENT, new Payment(7), ReferenceId.of("evt_3"));
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
   void throwsForOtherRefusedRequests() {
     answerWith(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
     assertThat(client.describe("order")).isEmpty();

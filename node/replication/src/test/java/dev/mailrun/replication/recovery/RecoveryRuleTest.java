@@ -82,7 +82,9 @@ class RecoveryRuleTest {
   @ParameterizedTest
   @EnumSource(Damage.class)
   void damagedReplicaElectsNobodyUntilTheLastGoodCopyReturns(Damage damage) {
-    cluster.write(600); // Truncates the log, which could otherwise repair a restored store.
+    if (damage == Damage.RESTORED_STORE) {
+      cluster.write(600); // Truncates the log, which could otherwise repair the store.
+    }
     commitWithoutThirdNode();
     restartDamaged(damage);
 
