@@ -164,6 +164,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Review of the archive, continuous backups and changed tests](review-of-archive-and-tests.md)
 - [Review of the tests that changed with the fixes](review-of-changed-tests.md)
 - [Review of operations, regions and the changed tests](review-of-operations-and-fleet.md)
+- [Review of the tests and guarantees of the release](review-of-the-release-tests.md)
 - [Independent check of operations and the fleet](check-of-operations-and-fleet.md)
 - [Review of the release: connectors, replication, backups and the migration](review-of-the-release.md)
 - [Review of changed tests and of versions 1 and 2, up to 4de6d4b8](review-of-tests-and-versions.md)
