@@ -44,3 +44,41 @@ run's whole record again. On these machines bytes cost more than half as much CP
 **The return of a zone was waiting,** and that is a matter of coordination. [The return of a zone](zone-return.md) has the changes.
 
 A wrong guess: the kernel counted 27,000 TCP segments a second on each node, and I first took that for the node's packets. It sent 4,400. The rest are the tunnel's own.
+
+## The second run
+
+At a69a4333, with [the changes of the catch-up](zone-return.md) and [no I/O loop on two cores](send-cost.md), on other machines, for 54 core-hours. No answer was wrong in 1.5M checked runs.
+**Two runs on different machines isolate no change.** The hosts took more this time: 10% of the nodes' CPU in place of 8, and the floor's p99 was 68 ms in place of 41.
+Two nodes finished their preload so late that the repair had begun, so zone a was also moving replicas until the end, which the first run was not.
+
+| | First | Second |
+|---|---|---|
+| 125,000/s: ack p50; p99, ms | 26; 134 | 24; 189 |
+| The floor: p50; p99 | 6.7; 41 | 7.0; 68 |
+| The nodes' own p99: half; 90%; the last | 50; 178; 243 | 66; 225; 845 |
+| The machines' time: node; network; disk wait; host; idle, in % | 43; 25; 2; 8; 21 | 40; 24; 3; 10; 23 |
+| Server µs a send | 331 | 304 |
+| The cut: longest send | 7.9 s | **3.5 s** |
+| Its last 50 s: p50; p99; refused | 66; 639; 1.2% | 47; 500; 0.6% |
+| The 40 s from the return: p50; p99; refused; longest | 87; 614; 0.7%; 10.4 s | 48; 492; 0.4%; 2.7 s |
+| The next 50 s: p99; refused | 627; 1.2% | 233; 0.05% |
+| Returned nodes lead again: half; 90%; the last | 54; 254; 269 s | **14; 24; 39 s** |
+| They have caught up | 48; 245; 293 s | **27; 59; 64 s**, without a snapshot |
+| The storm: decided; handled; live p99 | 1.4 s; 19.4 s; 1.1 s | 0.3 s; 12.5 s; 1.2 s |
+| 200,000/s: acknowledged; p50; p99 at the leader; refused | 192,000; 109; 557; 3.9% | 196,000; 59; 445; 1.3% |
+
+In the second surge, one generator lost 3.3 of its 8 cores to its host and skipped 0.5% of all sends, so the senders' p99 was 3.6 s. Ten minutes were not run, since two already refuse sends.
+The last nodes at 125,000/s were one that lost 59% of a core to its host, and one that waited for its disk for a third of a core.
+
+**Cost against size.** Three further machines ran the same load for each node beside it: 7,812 sends/s, 187,500 live and 50M closed runs, and six workers.
+A send took 274 µs there and 304 on 48 nodes, so the ratio is **1.11**, against a target of 1.5. Their ack p99 was 46 ms in the first 90 s and 79 ms in the next 330, without a refusal.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| These machines cannot give a p99 of 50 ms at this load | The floor alone has 41 to 68 ms, and 21 when idle. The median send is 3.4 times the floor |
+| Two zones lack the CPU for three zones' load | Machines are 77% busy before the cut. The survivors then have 14% idle on average |
+| A send costs ten times its roofline here | 304 µs, and 185 in the network. It is 130 on one machine at ten times the rate for each node, and 239 here at 200,000/s, so small batches are much of it |
+| Followers get whole records | 10 KB leave a leader for each send, against about 3.5 for the event's copies. [Patches](appending-runs.md) lost on reads before |
+| The busiest runs | Each event needs a commit of its own, about 25 ms here, and [P4 forbids pipelining them](sequential-latency.md#a-busy-run) |

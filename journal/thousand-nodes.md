@@ -5,3 +5,39 @@
 Does a cluster of 1,000 nodes carry Zefra's load with 600 crashing workers through a storm, power losses, the loss of a tenth of its machines and ten slow ones,
 with a clean check of its history? No check above 220 nodes has been clean. One machine holds about 48 real nodes, and the simulator has no sockets or TLS.
 A rehearsal on 100 machines with a tenth of the load comes first, since the full run costs about 500 core-hours.
+
+## Rehearsals on 100 nodes
+
+Ninety machines of one core had one node each, and five of two cores had two. They got 4,000 `short` sends/s to 2M runs, with 60 workers of which one was killed every 3 s.
+`verify record --scale 0.5` ran beside that for 330 s, with four cold workers of its own, and entered through twelve nodes. The faults were a power loss of three nodes with a storm of 100,000,
+three slow nodes (100 ms of delay and 100 disk operations a second) for 60 s, ten adjacent machines cut off for 40 s, and another power loss. I skipped the rehearsal on one machine, which other work had saturated.
+
+| Rehearsal | The history check | Cause | Change |
+|---|---|---|---|
+| 1 | No trace | The recorder ignored `MAILRUN_CA_FILE`, and waited silently for nine minutes | It honours the variables, and fails within 15 s |
+| 2 | 54,665 violations of P6 | My tolerance of 10 ms was wrong. A UDP echo showed the recorder's clock 44 ms ahead of the median node, and up to 75 ms. At 60 ms there were none | The clocks are synchronized before the start. They drifted by up to 19 ms in ten minutes |
+| | One repeated step | A cold worker opened 100 TLS connections at once, and sent no heartbeat for 5 s | Outgoing handshakes take turns with other work |
+| 3 | Eight missed time limits, of up to 2.3 s, all in the first 5 s | 43 of 71 nodes counted as `no_workers` while those workers were in their handshakes, and gave all their partitions away | A round with a pending handshake is no evidence |
+
+### Outgoing handshakes
+
+The JDK's client handshake takes 6 ms of CPU in a cold JVM, and Netty does those of all ready sockets before any timer. A program opened connections to one node, alternating the builds:
+
+| Connections | Longest stall of the loop, in CPU ms: before | After |
+|---|---|---|
+| 100 | 718; 528; 614 | 87; 100; 34 |
+| 1,000 | 6,662; 6,793; 6,311 | 430; 388; 361 |
+
+The rest is the opening of the sockets in one task. The total time is the same. On that overloaded machine, some connections exceeded the handshake's timeout in one run of each build.
+
+| Option | Verdict |
+|---|---|
+| Netty's executor for delegated tasks | Not built. The keys are generated outside those tasks, and more threads would compete with the loop on two cores |
+| A limit on concurrent handshakes | Not built. Unreachable nodes would hold its places |
+| The servers' limit of a quarter of the loop | Not built. It would add up to 30 ms for each step to a command's start |
+| **The servers' queue, without that delay** | Chosen. The time in the queue must not count as the node's silence: the stall had hidden that, because timers stood still during it |
+
+### Nodes without a worker
+
+A worker opens all its TCP connections at once, so a node can tell a worker that is busy from one that cannot reach it. The other options needed new messages from the worker through the
+referring node, whose delay is near the 1.5 s in question, or a comparison with peers, which still moves the partitions of the last third.

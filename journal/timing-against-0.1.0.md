@@ -3,7 +3,7 @@
 ## With the record log
 
 7311692 and ae4c4f6 ran alternately on an otherwise idle machine, with the
-[command for `short`](../docs/performance.md#three-nodes-of-two-cores) at 40,000 sends/s. That page has all six runs.
+[command for `short`](earlier-figures.md#three-nodes-of-two-cores) at 40,000 sends/s. That page has all six runs.
 The median cost fell from 127 to 87 µs a send, and only the new commit sustained the rate.
 
 To fit the comparison into an hour, the release was measured for 150 s after the same warm-up, with purges but
