@@ -47,6 +47,16 @@ class StartupTest {
     assertThat(result.exitCode()).as(result.output() + result.error()).isZero();
   }
 
+  @Test
+  void workerWithASmallHeapKeepsAnOldGeneration() throws Exception {
+    var result =
+        new TestInstallation(directory)
+            .run(Map.of(), "-J-XX:+UseSerialGC", "-J-Xmx256m", "-J-version", "worker");
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.output() + result.error()).doesNotContain("MaxNewSize");
+  }
+
   /** A limit on file sizes fails the same write as a full disk, and needs no mount. */
   @Test
   void failedExtractionOfTheStoreLibraryNamesItsCause() throws Exception {
