@@ -143,8 +143,9 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       requestBuilds(pool, sightings);
       boolean starved = pool.pollStarved();
       if (served) {
+        pool.hasBeenServed = true;
         missedRoundsByWorkflow.remove(pool.workflow);
-      } else if (!mayWorkerBeConnecting()) {
+      } else if (!mayFirstWorkerBeConnecting(pool)) {
         countMissedRound(pool.workflow, starved || !pool.getSessions().isEmpty());
       }
       if (starved || missedRoundsByWorkflow.containsKey(pool.workflow)) {
@@ -213,10 +214,14 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   /**
    * A worker that is referred to hundreds of nodes connects to all at once, and then needs seconds
-   * for the handshakes. It reaches this node, and a successor would be waiting for it too.
+   * for the handshakes. It reaches this node, and a successor would be waiting for it too. After
+   * the loss of a worker, a pending handshake proves nothing: a proxy accepts connections on a
+   * broken path.
    */
-  private boolean mayWorkerBeConnecting() {
-    return handshakeRoundCount > 0 && handshakeRoundCount <= MAX_HANDSHAKE_ROUNDS;
+  private boolean mayFirstWorkerBeConnecting(WorkerPool pool) {
+    return !pool.hasBeenServed
+        && handshakeRoundCount > 0
+        && handshakeRoundCount <= MAX_HANDSHAKE_ROUNDS;
   }
 
   /** Counting starts only if {@code needsWorker}, but continues after the leaderships have left. */

@@ -33,6 +33,9 @@ final class WorkerPool {
    */
   boolean hasRemoteWorker = true;
 
+  /** Whether any round of gossip has found a responsive worker on this node. */
+  boolean hasBeenServed;
+
   private final Consumer<WorkerPool> starvationListener;
   private final List<WorkerSession> sessions = new ArrayList<>();
 

@@ -250,6 +250,22 @@ class WorkerDiscoveryTest {
   }
 
   @Test
+  void nodeThatLosesItsWorkerIsUnreachableDespitePendingHandshakes() {
+    startNodes(10);
+    var worker = new FakeWorker("disconnected");
+    loop.advance(SECONDS.toNanos(5));
+    FakeNode node = nodes.getFirst();
+    assertThat(node.hasWorker()).isTrue();
+
+    worker.handshakeNanos = SECONDS.toNanos(60);
+    node.dispatcher.detach(worker.sessions.remove(node));
+    loop.advance(SECONDS.toNanos(3));
+
+    assertThat(node.dispatcher.hasPendingHandshake()).isTrue();
+    assertThat(node.discovery.isUnreachable()).isTrue();
+  }
+
+  @Test
   void everyNodeFindsTheOnlyCanaryWithinItsDiscoveryTime() {
     startNodes(100);
     IntStream.range(0, 100).forEach(index -> new FakeWorker("worker-" + index));
