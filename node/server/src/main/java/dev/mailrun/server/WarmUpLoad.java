@@ -17,6 +17,7 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.StepEntry;
@@ -45,6 +46,7 @@ final class WarmUpLoad implements ConnectionHandler {
   private static final long WAIT_TIMEOUT_MILLIS = 86_400_000;
   private static final long PING_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Limits.WORKER_TIMEOUT_MILLIS / 10);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final Payload PAYLOAD =
       Payload.newBuilder()
           .setContentType("application/json")
@@ -56,6 +58,7 @@ final class WarmUpLoad implements ConnectionHandler {
 
   private final EventLoop loop;
   private final Map<Long, Task> tasksByCommitRequestId = new HashMap<>();
+  private final Map<Long, Request> openRequestsById = new HashMap<>();
   private long lastRequestId;
   private final AtomicLong completedRunCount = new AtomicLong();
 
@@ -108,12 +111,23 @@ final class WarmUpLoad implements ConnectionHandler {
       tasksByCommitRequestId.put(lastRequestId, task);
     }
     for (Response response : input.getResponsesList()) {
+      Request request = openRequestsById.remove(response.getId());
+      if (request != null && Results.isRetryable(response.getResult())) {
+        loop.schedule(RETRY_DELAY_NANOS, () -> repeatRequest(connection, request));
+        continue;
+      }
       Task task = tasksByCommitRequestId.remove(response.getId());
       if (task != null && response.getResult().getCode() == ResultCode.RESULT_CODE_OK) {
         continueRun(output, task);
       }
     }
     connection.send(output.build());
+  }
+
+  /** The node can be ready before it leads its partitions, and a refused command ends its run. */
+  private void repeatRequest(Connection connection, Request request) {
+    openRequestsById.put(request.getId(), request);
+    connection.send(ClientFrame.newBuilder().addRequests(request).build());
   }
 
   @Override
@@ -205,6 +219,8 @@ final class WarmUpLoad implements ConnectionHandler {
   }
 
   private void addRequest(ClientFrame.Builder output, Request.Builder request) {
-    output.addRequests(request.setId(++lastRequestId));
+    Request built = request.setId(++lastRequestId).build();
+    openRequestsById.put(lastRequestId, built);
+    output.addRequests(built);
   }
 }
