@@ -15,7 +15,7 @@ even if it then holds their bytes, so the workers of a broken path look like tha
 | 2cf4029bc | Never, in a fault of 10 s | 2 of 420: a handler ran after 10.2 s | A send took 2.1 s before the fault |
 | A handshake counts only until the node's first worker of the workflow | 2.7 s | 0 of 438 | Decision p99 of 130 ms outside the fault |
 
-The third design keeps the gain for a new workflow, and loses it for cold workers that replace all earlier ones. A node that has
+The third design is 5742ec922. It keeps the gain for a new workflow, and loses it for cold workers that replace all earlier ones. A node that has
 never had a worker can still wait 10 s on a broken path, and that bound begins again after any round without a pending handshake.
 
 ## Sends behind a failed one
