@@ -168,6 +168,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Independent check of operations and the fleet](check-of-operations-and-fleet.md)
 - [Review of the release: connectors, replication, backups and the migration](review-of-the-release.md)
 - [Review of changed tests and of versions 1 and 2, up to 4de6d4b8](review-of-tests-and-versions.md)
+- [Upgrades and last fault tests of 0.4.0](upgrades-of-the-release.md)
 - [The deterministic simulator](simulator.md)
 - [The simulator's seeds for 0.4.0](seeds-of-the-release.md)
 - [Independent reading of the record log and the hot path](store-review.md)

@@ -85,7 +85,7 @@ in a new cluster or beside a new node, which is three to eight new leaderships i
 | An ended queue leaves its unused permits to the next one on its node | None of 24, which include that seed |
 
 I rejected a handover of the schedule from leader to leader without building it: it cannot help after a crash, and the bounds need no proof that
-no other leader came between. The carrier case was not measured again with the shorter horizon.
+no other leader came between. With the shorter horizon, the carrier case took [43.7 to 45.2 s](upgrades-of-the-release.md#the-carrier).
 
 Two misses remain.
 
