@@ -166,6 +166,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Review of operations, regions and the changed tests](review-of-operations-and-fleet.md)
 - [Review of the tests and guarantees of the release](review-of-the-release-tests.md)
 - [Independent check of operations and the fleet](check-of-operations-and-fleet.md)
+- [Independent check of the release](check-of-the-release.md)
 - [Review of the release: connectors, replication, backups and the migration](review-of-the-release.md)
 - [Review of changed tests and of versions 1 and 2, up to 4de6d4b8](review-of-tests-and-versions.md)
 - [Upgrades and last fault tests of 0.4.0](upgrades-of-the-release.md)
