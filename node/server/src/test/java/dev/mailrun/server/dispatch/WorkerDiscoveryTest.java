@@ -19,6 +19,7 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.environment.NodeMetrics;
+import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerChannel;
@@ -263,6 +264,22 @@ class WorkerDiscoveryTest {
 
     assertThat(node.dispatcher.hasPendingHandshake()).isTrue();
     assertThat(node.discovery.isUnreachable()).isTrue();
+  }
+
+  /** A proxy may accept connections and carry no data. P7 gives the handler 5 s. */
+  @Test
+  @ExpectedToFail(
+      reason = "Before the first worker, a pending handshake suspends the detection for 10 s",
+      messagePattern = "unreachable nodes after 5 s")
+  void nodeIsUnreachableWithinFiveSecondsIfItsConnectionsCarryNoData() {
+    startNodes(10);
+    new FakeWorker("blocked").handshakeNanos = SECONDS.toNanos(60);
+
+    loop.advance(SECONDS.toNanos(5));
+
+    assertThat(nodes.stream().filter(node -> node.discovery.isUnreachable()).count())
+        .as("unreachable nodes after 5 s")
+        .isEqualTo(nodes.size() - SUBSET_SIZE);
   }
 
   @Test
