@@ -6,7 +6,7 @@ with which the connector did not start. A regression against P7 was fixed after 
 Every run that judged time limits missed some of them.
 
 The last runs used 66f4ac694, which differs from the release candidate c75ee6e3a only in test fixtures.
-The runs of a69a4333c had the launcher of 33fe7afb7. All processes shared eight cores of a machine
+The combined run was not repeated after 5742ec922, 20eabf0b6 and adbb1c684. The runs of a69a4333c had the launcher of 33fe7afb7. All processes shared eight cores of a machine
 with 32 cores and a load average of 20 to 130, usually with a second cluster or a build. So the runs judge answers, and say little about speed.
 
 ## Promises
@@ -65,6 +65,7 @@ No run violated P1 to P6 or P8. All of them exited with a failure.
 | 66f4ac694 | The 26 default faults, `--scale 0.1 --seed 22 --fault-interval 3s`, beside the other runs | 30 handlers were up to 10.1 s late, all in `no-client-path`. No other time limit was missed. 12 of 64,238 checks of `STEP_REPEATS` failed |
 | 66f4ac694 | `--faults no-client-path --rounds 3 --scale 0.1 --seed 22` | 43 handlers were late, by about 10 s in each round, and one check of `TIMER_LATENESS` failed |
 | The same, without the condition that 2cf4029bc added, and without AOT caches | One such round | The longest handler took 2.8 s, and P7 held. Outside the fault, 960 sends and 6 decisions were late |
+| 66f4ac694 with the two classes of 5742ec922, and without AOT caches | One such round | The longest handler took 3.3 s, and P7 held. One check failed: decision p99 outside faults is 288 ms |
 
 ## Findings
 
