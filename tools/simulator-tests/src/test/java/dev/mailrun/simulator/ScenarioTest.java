@@ -126,4 +126,20 @@ class ScenarioTest {
   void leaderWithoutWorkersTransfersInTimeIfItsGossipIsInPhaseWithItsPeer() {
     Simulation.run(Scenario.NO_WORKER_PATH, 42_006_712, null);
   }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/seeds-of-the-release.md#open-failures",
+      messagePattern = "P7: .* was postponed by \\d ms")
+  void endOfAPossibleLagWithoutCatchUpPostponesNoTimeout() {
+    Simulation.run(Scenario.SUSPENDED_SURVIVOR, 43_009_856, null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/seeds-of-the-release.md#open-failures",
+      messagePattern = "could not continue from its parent")
+  void backupContinuesFromItsParentAfterAnErasureDuringItsOutage() {
+    Simulation.run(Scenario.BACKED_UP_ERASURE, 44_000_228, null);
+  }
 }
