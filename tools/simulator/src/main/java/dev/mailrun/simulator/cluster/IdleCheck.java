@@ -60,11 +60,10 @@ public final class IdleCheck {
   private static void checkLogSize(
       SimulatedNode node, List<Integer> runningNodeIds, List<String> findings) {
     ReplicationSettings.Log log = node.getConfig().replication().log();
-    // A leader keeps more for a voter that may return.
+    // Leaders and followers keep more for a voter that may return.
     boolean hasAbsentVoter =
         node.listReplicas().stream()
-            .flatMap(replica -> replica.followers().stream())
-            .anyMatch(follower -> !runningNodeIds.contains(follower.nodeId()));
+            .anyMatch(replica -> !runningNodeIds.containsAll(replica.voters()));
     long retainedBytes = hasAbsentVoter ? log.maxRetainedBytes() : log.retainedBytes();
     long segmentBytes = log.files().segmentBytes();
     List<Long> positions = node.getStorage().listSegmentPositions();
