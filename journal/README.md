@@ -138,6 +138,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Twelve nodes under the target load](fleet-load.md)
 - [The peak day on 48 machines, and where the time goes](peak-day.md)
 - [A thousand nodes](thousand-nodes.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
 - [Timing against 0.1.0](timing-against-0.1.0.md)
 - [What the fixes cost together](cost-of-the-fixes.md)

@@ -18,6 +18,14 @@ three slow nodes (100 ms of delay and 100 disk operations a second) for 60 s, te
 | 2 | 54,665 violations of P6 | My tolerance of 10 ms was wrong. A UDP echo showed the recorder's clock 44 ms ahead of the median node, and up to 75 ms. At 60 ms there were none | The clocks are synchronized before the start. They drifted by up to 19 ms in ten minutes |
 | | One repeated step | A cold worker opened 100 TLS connections at once, and sent no heartbeat for 5 s | Outgoing handshakes take turns with other work |
 | 3 | Eight missed time limits, of up to 2.3 s, all in the first 5 s | 43 of 71 nodes counted as `no_workers` while those workers were in their handshakes, and gave all their partitions away | A round with a pending handshake is no evidence |
+| 4 | Clean, and worthless | The benchmark's workers had not started, so only the recorder's load ran. A new limit on their young generation left no old one in a heap of 256 MB. I first read the empty report as an unfinished one | The limit applies only to the default heap |
+| 5 | No wrong answer in 141,796 runs, and 23 of 263,107 sends over their limit | Eleven ended up to 225 ms after the 5 s from the cut's end. The other twelve took up to 3.8 s without a fault; the two that I read were in the recorder's first second. No node counted as `no_workers`. I suspect the twelve entry nodes, which each open 100 TLS connections on one cold core; that is not established | None |
+
+In the fifth, the benchmark checked 214,562 runs without a wrong answer. Its ack p99 was 28 to 50 ms outside the cut, also with the power losses and the slow nodes, and the storm was handled in 3.3 s.
+The cut machines were adjacent, so they held the majority of about a tenth of the partitions, and 11,635 sends were refused.
+
+**The run on 1,000 nodes was not made.** It was to use code that had passed the rehearsal, and no loaded rehearsal passed. Both remaining misses are likely to grow with the number of nodes,
+so it would have cost 500 core-hours to miss the same limits. Whether 1,000 nodes carry the load without a wrong answer remains unknown for 0.4.0. The rehearsals cost about 135 core-hours.
 
 ### Outgoing handshakes
 
@@ -41,3 +49,7 @@ The rest is the opening of the sockets in one task. The total time is the same. 
 
 A worker opens all its TCP connections at once, so a node can tell a worker that is busy from one that cannot reach it. The other options needed new messages from the worker through the
 referring node, whose delay is near the 1.5 s in question, or a comparison with peers, which still moves the partitions of the last third.
+
+**My first version broke P7.** A path that accepts connections and then drops their bytes also has a pending handshake, so the node kept its partitions for 10 s. The simulator's `no-client-path` passed,
+and two independent runs of `verify faults` on real processes found it. The exception now applies only to a workflow that has never had a worker on the node. Cold workers that replace all earlier ones
+still move the partitions. The fifth rehearsal had the first version.
