@@ -15,8 +15,10 @@ Both modes of [`scripts/test-upgrade`](../docs/internals/testing.md#upgrade-test
 |---|---|---|
 | `rolling` from 0.3.0 | 0 | Five restarts, one of them a rollback. No violation in 103,123 runs, with 24,200 checks of `SEND_ORDER`. The benchmarks found no wrong answer and left no run unchecked |
 | `full-stop` from 0.2.0 | 0 | All 512 waiting runs with an acknowledged send completed. The benchmark found no wrong answer in 13,528 runs, and left none unchecked |
+| `rolling` from 0.3.0 to dbeb6f912 | 0 | No violation in 103,131 runs, and the benchmarks' result was the same |
+| `full-stop` from 0.2.0 to dbeb6f912 | 0 | All 446 waiting runs completed. No wrong answer in 13,663 runs, and none unchecked |
 
-The cluster was overloaded in the rolling upgrade: the recorder's sends took 1.4 s at the median and 47 s at p99, and 1.5 million attempts were told to retry.
+The cluster was overloaded in both rolling upgrades. The recorder's sends took 1.4 and 0.3 s at the median, and 47 and 10 s at p99.
 That mode enforces no time limits, so it shows right answers and says nothing about the latency of an upgrade.
 
 Two earlier rolling upgrades, of an earlier build on three shared cores, had failed:
