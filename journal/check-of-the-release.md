@@ -6,7 +6,7 @@ with which the connector did not start. A regression against P7 was fixed after 
 Every run that judged time limits missed some of them.
 
 The last runs used 66f4ac694, which differs from the release candidate c75ee6e3a only in test fixtures.
-The combined run was not repeated after 5742ec922, 20eabf0b6 and adbb1c684. The runs of a69a4333c had the launcher of 33fe7afb7. All processes shared eight cores of a machine
+The combined run was [repeated](#repetition-after-the-last-fixes) after 5742ec922, 20eabf0b6 and adbb1c684. The runs of a69a4333c had the launcher of 33fe7afb7. All processes shared eight cores of a machine
 with 32 cores and a load average of 20 to 130, usually with a second cluster or a build. So the runs judge answers, and say little about speed.
 
 ## Promises
@@ -90,3 +90,26 @@ belonged to an older chain, so the newest backup rightly passed its verification
 - Python's children, cancellation, timeouts and client; Spring's health indicator and test slice; the other signature formats.
 - Whether a step repeats only on a failed worker, in the ingestion workload: its faults were too dense to tell. The fault runner and the older driver check that.
 - A storm or races at the brief's scale.
+
+## Repetition after the last fixes
+
+A second tester, who wrote none of the code, repeated the combined run once on ea1544ac7, which contains 5742ec922, 20eabf0b6 and adbb1c684.
+**There was no violation in 412,193 checks of 70 kinds.** The drivers were unchanged. The earlier command line was not recorded, so its seed (5), scale (0.6),
+duration (150 s) and list of faults were reconstructed from its log and counts; the duration may be about 10 s shorter. The run had 11 cores, at a load average of 115 to 131.
+
+| Part | Result |
+|---|---|
+| Workload | 12,294 runs, 22,742 sends, 12,039 Kafka records and 11,344 webhook events, under 34 faults |
+| Features | 361 runs with keys, 344 replies, 2,717 resets, 91 erasures, 33,071 changes in the feed, and a backup every 3 s |
+| Race | 2,274 events were sent twice around their deadline, and 1,406 of them were accepted |
+| Storm | Two storms of 2,500 waits. A node was killed at the deadline of the first |
+| Duplicates | 910 runs: 1,445 accepted, 3,618 duplicates and 1,307 refusals |
+| Restore | The backup passed its verification. The restored cluster had the same 12,294 runs and 1,877 dead letters |
+| Documented repetitions | In the ingestion workload, 15 steps repeated, 101 dead letters were written more than once, and 8 records were both dead letters and in their mailbox |
+
+`verify faults --scale 0.1 --seed 22` was **not repeated**: it takes 15 minutes, and fewer remained. So its 12 repeated steps stay open, and this run says nothing about P7.
+
+The change of `IdleCheck` in 5d02d395a was reviewed against `LogTruncator`, by reading only. It is as strict as the new retention allows: only a node with a replica whose voter is absent
+gets `maxRetainedBytes`, and a follower does keep that log since 887f689fc. As before, the check does not ask whether the node has spare disk space or the voter has missed anything.
+In two cases it is stricter than the server, and could fail a correct run. The server keeps up to 8 times `maxRetainedBytes` if its replicas are that large.
+A follower also keeps the log for an absent learner, because `CheckpointSender` marks a checkpoint as missed if any member did not receive it.
