@@ -32,6 +32,9 @@ public final class IdleCheck {
           "mailrun.runs.pinned",
           "mailrun.tasks.assigned");
 
+  /** The log for an absent voter follows the replicas' size, up to this multiple of its minimum. */
+  private static final int MAX_VOTER_LOG_FACTOR = 8;
+
   private IdleCheck() {}
 
   /** Describes everything that keeps {@code nodes} from being idle at {@code nowMillis}. */
@@ -64,7 +67,11 @@ public final class IdleCheck {
     boolean hasAbsentVoter =
         node.listReplicas().stream()
             .anyMatch(replica -> !runningNodeIds.containsAll(replica.voters()));
-    long retainedBytes = hasAbsentVoter ? log.maxRetainedBytes() : log.retainedBytes();
+    long replicaBytes = node.listReplicas().stream().mapToLong(ReplicaStatus::sizeBytes).sum();
+    long maxVoterBytes =
+        Math.clamp(
+            replicaBytes, log.maxRetainedBytes(), MAX_VOTER_LOG_FACTOR * log.maxRetainedBytes());
+    long retainedBytes = hasAbsentVoter ? maxVoterBytes : log.retainedBytes();
     long segmentBytes = log.files().segmentBytes();
     List<Long> positions = node.getStorage().listSegmentPositions();
     // One batch can outgrow the oldest segment, which stays until its last byte may be released.
