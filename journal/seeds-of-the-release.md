@@ -62,7 +62,7 @@ All but the first and the last have a test in `ScenarioTest` that is marked `@Ex
 
 | Seeds | Symptom | Cause | Rate |
 |---|---|---|---|
-| `lost-controllers` 43045351 | A partition has no replica | Two `recover` commands overlapped on one node. The first recreated the lost partition. A second later the other replaced it, which destroyed its replica, and ended with "repeat the command" without creating one. The scenario had stopped repeating. It sent nothing in that second, but an acknowledged send would probably have been lost. Not fixed, and that loss is not verified | 1 in the final batch |
+| `lost-controllers` 43045351 | A partition has no replica | Two `recover` commands overlapped on one node. The first recreated the lost partition. A second later the other replaced it, which destroyed its replica, and ended with "repeat the command" without creating one. The scenario had stopped repeating. It sent nothing in that second, but an acknowledged send would probably have been lost. That loss is not verified. Fixed after the batch: a node executes one recovery of given slots at a time. This seed and 442 others of the seven scenarios with recoveries then passed | 1 in the final batch |
 | `no-worker-path` 42006712 | A timeout is 5,738 ms late, and P7 allows 5 s | The leader's round of worker gossip ran 1 ms after that of its only source. With jitter, every other round had no sighting, which lowered the count of missed rounds again. The verdict came 4 s late. Letting a sighting count for two rounds should fix it, but the code was frozen | 1 of about 65, and none in the final batch |
 | `zone-saturation` 7114, 44005385 | A command waits 5,051 and 5,117 ms, and the limit is 5 s | In the first seed, all three saturated nodes become `slow` in turn | 1 of 240, and 1 of about 70 in the final batch |
 | `mixed-speeds` 7108, 41000235, 44004902 | 33, 25 and 26 leader changes, and the limit is 24 | In the second seed, a node near the latency limit became `slow` three times, and got leaderships back in between | 1 of 22, and 1 of about 70 in the final batch |

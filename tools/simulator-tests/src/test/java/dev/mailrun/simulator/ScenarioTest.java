@@ -65,6 +65,12 @@ class ScenarioTest {
   }
 
   @Test
+  void overlappingRecoveriesOnOneNodeKeepTheRecreatedPartition() {
+    assertThatNoException()
+        .isThrownBy(() -> Simulation.run(Scenario.LOST_CONTROLLERS, 43_045_351, null));
+  }
+
+  @Test
   void sweepConvertsTimersAfterAPowerLossOfAllNodes() {
     runSeeds(_ -> Scenario.SWEEP_AFTER_POWER_LOSS, 4);
   }

@@ -44,6 +44,7 @@ final class RecoveryService {
       new LinkedHashMap<>();
 
   private final Set<Long> probingCallIds = new HashSet<>();
+  private final Set<Integer> recoveringFirstSlots = new HashSet<>();
   private boolean executing;
 
   RecoveryService(ControlContext context, CallClient calls, ReportRoute route) {
@@ -60,10 +61,32 @@ final class RecoveryService {
       forwardToCoordinator(request, onResponse);
     } else if (request.getLostNodesCount() > 0) {
       onResponse.accept(createError(INVALID_ARGUMENT, "--lost applies only to partition 0"));
+    } else if (request.getAcceptDataLoss()) {
+      executePartitionRecovery(group, onResponse);
     } else {
-      new PartitionRecovery(context, calls, route, group, request.getAcceptDataLoss(), onResponse)
-          .start();
+      new PartitionRecovery(context, calls, route, group, /* execute= */ false, onResponse).start();
     }
+  }
+
+  /**
+   * A recovery that recreates a partition changes the map before this node has the replica. A
+   * second one would take the new partition for lost, and replace it after it has begun to serve.
+   */
+  private void executePartitionRecovery(PartitionInfo group, Consumer<AdminResponse> onResponse) {
+    if (!recoveringFirstSlots.add(group.getFirstSlot())) {
+      onResponse.accept(
+          createError(
+              UNAVAILABLE,
+              "This node is already recovering the slots of partition %d; check it again"
+                  .formatted(group.getId())));
+      return;
+    }
+    Consumer<AdminResponse> onEnd =
+        response -> {
+          recoveringFirstSlots.remove(group.getFirstSlot());
+          onResponse.accept(response);
+        };
+    new PartitionRecovery(context, calls, route, group, /* execute= */ true, onEnd).start();
   }
 
   /** Ignores a call that is not part of a recovery. */
