@@ -101,6 +101,9 @@ By the medians, 0.4.0 has 26% more goodput and takes 12% more server CPU. I expe
 The workers used about six of their ten cores. The cause is unknown. Neither build used `--check-every`, so that sampling does not explain it. The `webhook` cluster's surge overlapped the end of the warm-up
 for both builds; `long-plain` did not run alone. 0.4.0 does not sustain 10,000/s in this setup, so **the target of 25,000/s is missed.** Its second surge refused nothing, so 35,000/s did not always saturate the nodes.
 
+The workers' limit of 256 MB on the young generation is not the cause. Alone on the machine, with 5,000 runs and no AOT caches, three alternating runs had a send-to-handler p99 of
+3.6, 3.5 and 1.5 s with it, and 3.0, 2.4 and 1.4 s without, from about 200 samples each. The medians were 18 to 62 ms.
+
 ## One node on eight cores
 
 66f4ac69 ran as two unreplicated nodes side by side, three times, with the variables above. No answer was wrong.
