@@ -13,7 +13,7 @@
 
   <properties>
     <java.version>21</java.version>
-    <mailrun.version>0.4.0-SNAPSHOT</mailrun.version>
+    <mailrun.version>0.5.0-SNAPSHOT</mailrun.version>
   </properties>
 
   <repositories>

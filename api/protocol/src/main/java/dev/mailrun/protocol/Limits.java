@@ -47,7 +47,7 @@ public final class Limits {
    * serves every partition from {@link #MIN_SUPPORTED_VERSION} on, so a commit may use a field or
    * an enum value only if {@code Task.state_machine_version} has it.
    */
-  public static final int WORKER_PROTOCOL_VERSION = 4;
+  public static final int WORKER_PROTOCOL_VERSION = 5;
 
   /**
    * The worker protocol and state machine version of 0.3.0, the oldest release that may connect.

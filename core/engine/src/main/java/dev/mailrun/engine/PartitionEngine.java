@@ -62,7 +62,7 @@ import org.jspecify.annotations.Nullable;
  * have passed {@link CommandHandlers#validateCommand}.
  */
 public final class PartitionEngine {
-  public static final int STATE_MACHINE_VERSION = 4;
+  public static final int STATE_MACHINE_VERSION = 5;
   public static final PartitionPolicy DEFAULT_POLICY =
       PartitionPolicy.newBuilder()
           .setStateMachineVersion(STATE_MACHINE_VERSION)

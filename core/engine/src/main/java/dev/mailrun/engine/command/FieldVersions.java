@@ -18,6 +18,7 @@ import java.util.List;
  * version.
  */
 public final class FieldVersions {
+  private static final int FIRST_VERSION_5_NUMBER = 800;
 
   /**
    * Version 3 ignores the mark, like 0.3.0, and version 4 assumes it for all that version 3 stored.
@@ -33,7 +34,10 @@ public final class FieldVersions {
 
   /** A partition has a version below any result only briefly, after a full-stop upgrade. */
   public static int getFirstVersion(Command command) {
-    return hasVersion4Number(command) ? 4 : Limits.MIN_SUPPORTED_VERSION;
+    if (hasNumberFrom(FIRST_VERSION_5_NUMBER, command)) {
+      return 5;
+    }
+    return hasNumberFrom(FIRST_VERSION_4_NUMBER, command) ? 4 : Limits.MIN_SUPPORTED_VERSION;
   }
 
   /** Proxies and agents add a trace context by themselves, so it must not cause a refusal. */
@@ -42,18 +46,19 @@ public final class FieldVersions {
         || (field.equals(HEADERS) && HeaderMaps.hasOnlyTraceContext((Headers) value));
   }
 
-  private static boolean hasVersion4Number(Object value) {
+  private static boolean hasNumberFrom(int firstNumber, Object value) {
     return switch (value) {
-      case List<?> elements -> elements.stream().anyMatch(FieldVersions::hasVersion4Number);
-      case EnumValueDescriptor constant -> constant.getNumber() >= FIRST_VERSION_4_NUMBER;
+      case List<?> elements ->
+          elements.stream().anyMatch(element -> hasNumberFrom(firstNumber, element));
+      case EnumValueDescriptor constant -> constant.getNumber() >= firstNumber;
       case Message message ->
           !message.getUnknownFields().isEmpty()
               || message.getAllFields().entrySet().stream()
                   .anyMatch(
                       field ->
-                          (field.getKey().getNumber() >= FIRST_VERSION_4_NUMBER
+                          (field.getKey().getNumber() >= firstNumber
                                   && !mayBeIgnored(field.getKey(), field.getValue()))
-                              || hasVersion4Number(field.getValue()));
+                              || hasNumberFrom(firstNumber, field.getValue()));
       default -> false;
     };
   }

@@ -17,7 +17,8 @@ class FieldVersionsTest {
     "3, commit { key_scheme: KEY_SCHEME_INHERITED_POSITION }",
     "3, complete_delivery { child_answers {} child_answers { result { renewed_stamp: 5 } } }",
     "4, purge { scanned_for_upgrades: true }",
-    "4, commit { entries {} entries { marker { kind: 300 } } }"
+    "4, commit { entries {} entries { marker { kind: 300 } } }",
+    "5, commit { entries {} entries { marker { kind: 800 } } }"
   })
   void commandIsSupportedFromTheVersionOfItsNewestField(int version, String text)
       throws TextFormat.ParseException {

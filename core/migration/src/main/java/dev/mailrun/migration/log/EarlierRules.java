@@ -10,7 +10,7 @@ import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.SendEvent;
 import java.util.Map;
 
-/** The rules of the commands of state machine versions 1 to 3. */
+/** The rules of the commands of state machine versions 1 to 4. */
 record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   @Override
   public boolean storesCodecMarks() {
@@ -209,7 +209,7 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
 
   @Override
   public boolean isSweepCurrent(PurgeRun purge) {
-    return true;
+    return version < 4 || EarlierLogRules.super.isSweepCurrent(purge);
   }
 
   /** Version 1 has no groups, and version 2 groups by a hash of the workflow. */
@@ -234,7 +234,7 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
 
   @Override
   public boolean defaultsToPositionKeys() {
-    return origin.skippedVersion2();
+    return version < 4 && origin.skippedVersion2();
   }
 
   @Override
@@ -245,14 +245,15 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   @Override
   public boolean isTakenForResend(Run run, SendEvent send, long sequence) {
     long acceptedAt = run.mailbox.getEvent(sequence).getAcceptedAt();
-    return acceptedAt > send.getSourceClosedAt()
+    return version < 4
+        && acceptedAt > send.getSourceClosedAt()
         && acceptedAt <= Math.max(origin.version1EndTime(), run.record.getVersion1EndTime());
   }
 
   @Override
   public void onRunChanged(Run run, Map<ByteString, ByteString> previousDeadLetterRows) {
-    if ((version >= 3 && previousDeadLetterRows.containsValue(ByteString.EMPTY))
-        || origin.hasLettersFromBeforeVersion2(run.record)) {
+    if ((version == 3 && previousDeadLetterRows.containsValue(ByteString.EMPTY))
+        || (version < 4 && origin.hasLettersFromBeforeVersion2(run.record))) {
       run.record.setHasVersion1DeadLetters(true);
     }
   }

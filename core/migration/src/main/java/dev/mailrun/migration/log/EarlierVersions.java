@@ -15,7 +15,7 @@ import dev.mailrun.migration.record.RunOrigin;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.SlotRange;
 
-/** Applies the log entries of state machine versions 1 to 3 exactly as their releases did. */
+/** Applies the log entries of state machine versions 1 to 4 exactly as their releases did. */
 public final class EarlierVersions implements Migration {
   @Override
   public int getMinVersion() {
@@ -56,7 +56,7 @@ public final class EarlierVersions implements Migration {
 
   @Override
   public EarlierLogRules openRules(PartitionMetadata stored) {
-    return getVersion(stored) <= 3 ? createRules(stored) : EarlierLogRules.NONE;
+    return getVersion(stored) <= 4 ? createRules(stored) : EarlierLogRules.NONE;
   }
 
   @Override
