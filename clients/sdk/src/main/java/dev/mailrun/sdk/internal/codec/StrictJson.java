@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -29,8 +28,6 @@ import java.time.ZonedDateTime;
 
 /** The settings under which Jackson returns what was written, or throws. */
 public final class StrictJson {
-  private static final int MAX_POOLED_BUFFER_SETS = 64;
-
   private StrictJson() {}
 
   static JsonFactory createFactory() {
@@ -43,7 +40,7 @@ public final class StrictJson {
     // Jackson's default pool is a ThreadLocal, which a handler's thread clears after each task.
     return JsonFactory.builder()
         .streamReadConstraints(readLimits)
-        .recyclerPool(JsonRecyclerPools.newBoundedPool(MAX_POOLED_BUFFER_SETS))
+        .recyclerPool(new StripedBufferPool())
         .build();
   }
 
