@@ -33,7 +33,9 @@ RunStatus = Literal["running", "parked", "cancelling", "completed", "failed", "c
 _MAX_NAME_BYTES = 512
 _MAX_PAYLOAD_BYTES = 1 << 20
 # A node that stops during a long poll is noticed only at its end.
-_RESULT_POLL_SECONDS = 10
+_POLL_SECONDS = 10
+# Until a request's first answer, the client cannot tell a stored event from a stopped node.
+_FIRST_REPLY_POLL_SECONDS = 1
 _REPLY_RETRY_DELAY_SECONDS = 0.1
 _PAGE_SIZE = 1000
 
@@ -99,6 +101,8 @@ class RunInfo(RunSummary):
     failure_type: str | None
     """Why the run has failed or is parked."""
     failure_message: str | None
+    erased_at: datetime | None
+    """When the run's values were erased. They are then None."""
     document: dict[str, Any] = field(repr=False)
     """The whole answer of `GET /v1/runs/{runId}`."""
 
@@ -214,18 +218,22 @@ class Client:
     def describe(self, run_id: str) -> RunInfo | None:
         """Returns the run's state, or None if there is no such run."""
         try:
-            run = convert_untyped(self._execute(Request("GET", _format_run_path(run_id))))
+            run = convert_untyped(dict(self._execute(Request("GET", _format_run_path(run_id)))))
         except RequestRefusedError as error:
             if error.code == "run_not_found":
                 return None
             raise
         failure = run.get("failure") or {}
+        binary_status = run.get("statusValueBase64")
         return RunInfo(
             **vars(_parse_summary(run)),
-            status_value=run.get("statusValue"),
+            status_value=(
+                run.get("statusValue") if binary_status is None else base64.b64decode(binary_status)
+            ),
             waiting_for=(run["openWait"] or {}).get("names", []),
             failure_type=failure.get("type"),
             failure_message=failure.get("message"),
+            erased_at=_parse_time(run.get("erasedAt")),
             document=run,
         )
 
@@ -234,14 +242,19 @@ class Client:
     @overload
     def await_result(self, run_id: str, result_type: object, *, timeout: Duration) -> Any: ...
     def await_result(self, run_id: str, result_type: object, *, timeout: Duration) -> Any:
-        """Waits for the run to close. Raises `RunFailedError`, or `TimeoutError` if it is open."""
+        """Waits for the run to close. Raises `RunFailedError`, or `TimeoutError` if it is open.
+
+        Raises `PayloadDecodeError` if the result does not fit `result_type`, or has been erased.
+        """
         get_codec(result_type)
         poll = Request("GET", _format_run_path(run_id), wait_parameter="waitMs")
         deadline = time.monotonic() + to_seconds(timeout)
         while True:
-            wait_seconds = max(0.0, min(deadline - time.monotonic(), _RESULT_POLL_SECONDS))
+            wait_seconds = max(0.0, min(deadline - time.monotonic(), _POLL_SECONDS))
             run = self._execute(replace(poll, wait_seconds=wait_seconds))
             if run["status"] == "completed":
+                if run.get("erasedAt") is not None:
+                    raise PayloadDecodeError(f"The result of run {run_id!r} has been erased")
                 return _decode_field(run, "result", result_type)
             if run["status"] in ("failed", "cancelled"):
                 failure = run.get("failure") or {}
@@ -301,14 +314,18 @@ class Client:
         if not 0 <= wait_seconds <= MAX_WAIT_SECONDS:
             raise ValueError(f"timeout must be 0 to {MAX_WAIT_SECONDS} s, but is {wait_seconds}")
         deadline = time.monotonic() + wait_seconds
-        request = replace(send, wait_parameter="replyWaitMs", wait_seconds=wait_seconds)
-        result, answer = self._send_event(request, run_id)
-        # A failover ends a node's wait early. An event that a key has queued gets no reply yet.
+        request = replace(send, wait_parameter="replyWaitMs")
+        wait_seconds = min(wait_seconds, _FIRST_REPLY_POLL_SECONDS)
+        poll_time = time.monotonic()
+        result, answer = self._send_event(replace(request, wait_seconds=wait_seconds), run_id)
+        # An event that a key has queued gets no reply yet.
         while answer["replyState"] == "pending" and result.sequence is not None:
-            wait_seconds = deadline - time.monotonic() - _REPLY_RETRY_DELAY_SECONDS
+            # A failover ends a node's wait early.
+            poll_time = max(poll_time + _REPLY_RETRY_DELAY_SECONDS, time.monotonic())
+            wait_seconds = min(deadline - poll_time, _POLL_SECONDS)
             if wait_seconds <= 0:
                 break
-            time.sleep(_REPLY_RETRY_DELAY_SECONDS)
+            time.sleep(max(0.0, poll_time - time.monotonic()))
             try:
                 answer = self._execute(replace(request, wait_seconds=wait_seconds))
             except (RequestRefusedError, OutcomeUnknownError):
@@ -374,7 +391,6 @@ def _create_send(
         {**query, "referenceId": _check_name("reference_id", reference_id)},
         _check_size(body, _MAX_PAYLOAD_BYTES),
         content_type,
-        settling_codes=("run_closed", "event_closed"),
     )
 
 
@@ -382,18 +398,20 @@ def _decode_field(document: Document, name: str, value_type: object) -> Any:
     codec = get_codec(value_type)
     if name + "Base64" in document:
         return codec.decode({"base64": document[name + "Base64"]}, is_strict=False)
-    if name not in document and value_type is not None:
-        raise PayloadDecodeError(f"The {name} has been purged or erased")
-    return codec.convert(document.get(name), is_strict=False)
+    return codec.decode(document.get_member_text(name), is_strict=False)
 
 
-def _parse_summary(run: Document) -> RunSummary:
+def _parse_time(millis: int | None) -> datetime | None:
+    return None if millis is None else from_epoch_millis(millis)
+
+
+def _parse_summary(run: Mapping[str, Any]) -> RunSummary:
     return RunSummary(
         run["runId"],
         run["workflow"],
         run["status"],
         from_epoch_millis(run["startedAt"]),
-        None if run["closedAt"] is None else from_epoch_millis(run["closedAt"]),
+        _parse_time(run["closedAt"]),
         run.get("labels", {}),
     )
 

@@ -15,6 +15,8 @@ def resolve_access_token(access_token: str | None) -> str:
         data = Path(source).read_bytes()
         is_utf16 = data.startswith((b"\xff\xfe", b"\xfe\xff"))
         access_token = data.decode("utf-16" if is_utf16 else "utf-8-sig", errors="replace")
+        if not access_token.strip():
+            raise ValueError(f"{source}, the MAILRUN_TOKEN_FILE, is empty")
     elif access_token is None:
         source = "MAILRUN_TOKEN"
         access_token = os.environ.get(source, "")

@@ -89,7 +89,10 @@ class RequestRefusedError(Exception):
 
 
 class OutcomeUnknownError(Exception):
-    """A request may have taken effect. Repeat it, a send with the same `reference_id`."""
+    """A request may have taken effect, or may still. Repeat it, a send with its `reference_id`.
+
+    Only a success settles it. The `__cause__` is the last failure, such as `event_closed`.
+    """
 
     reference_id: str | None = None
 
