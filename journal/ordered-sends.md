@@ -74,3 +74,28 @@ and each waited for the leader's linger of 8 ms, which allows 32,000 a second. A
 | Ordered, ea95f00 | 22; 26; 29; 29; 27; 30 |
 | A large request does not linger | 29; 31; 42; 47; 48; 39 |
 | **Also 768 sends in a request** | 36; 39; 36; 57; 68; 63; 67 |
+
+## No time limit
+
+The 100 ms failed again in 0.4.0 ([the bug](bugs/clients-03-order-rested-on-time.md)). The root problem: these two histories look alike to the client.
+
+1. Send F fails, its future completes, and the caller has not looked yet. It pauses, and then sends G. G must be refused.
+2. Send F fails, the caller sees that and gives F up. It sends G. G should pass.
+
+Only the caller can tell them apart, so the options differ in which signal they take from it.
+
+| Option | Verdict |
+|---|---|
+| A longer time, such as the request timeout | Moves the limit. A caller that joins a million futures at the end still reorders |
+| Watch whether the future was joined or had a callback | A callback that only collects results looks attentive. It also needs a subclass that overrides every reading method |
+| A weak reference to the future | Ends at the collector's whim |
+| A list of all failed sends, which must be repeated in order | Strictest, but independent senders to a hot run, each with its own backoff, would never empty it |
+| Block until F is repeated, or an explicit call | A server behind a load balancer gets F's retry on another instance, and would refuse the run for good |
+| **Block until F is repeated, or a send that was refused behind it** | Chosen. A caller that has not looked repeats nothing, and every caller that retries gets through |
+
+A blocking send leaves no block, since its thread has the result before its next call. A caller that never retries has no signal at all,
+and the load generator is one. So it needs an option, `independentSends()`.
+
+What remains: a stream with duplicates contains calls that look like repetitions. A duplicate of F ended the block in 0.4.0 too. A duplicate of G would
+newly have done so, so skipping F waits for the old 100 ms after F's delivery. Thus no caller is worse off than in 0.4.0, and the order of a
+stream without duplicates depends on no time.

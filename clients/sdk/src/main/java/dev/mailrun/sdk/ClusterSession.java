@@ -10,7 +10,7 @@ import dev.mailrun.sdk.internal.client.RequestSession;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.client.FrameBatcher;
 import dev.mailrun.transport.client.NodeConnection;
-import dev.mailrun.transport.client.SendFailures;
+import dev.mailrun.transport.client.SendOrder;
 import dev.mailrun.transport.netty.NettyEventLoop;
 import dev.mailrun.transport.netty.NettyNetwork;
 import io.netty.handler.ssl.SslContext;
@@ -19,7 +19,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +29,15 @@ final class ClusterSession implements RequestSession {
   private final NettyEventLoop loop;
   private final ClusterClient cluster;
   private final SubmissionQueue submissions;
+  private final boolean pipelinesSends;
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
-  ClusterSession(ConnectionOptions options) {
+  ClusterSession(ConnectionOptions options, boolean pipelinesSends) {
+    this.pipelinesSends = pipelinesSends;
     SslContext sslContext = ClientTls.createContext(options.caFile());
     loop =
         new NettyEventLoop(
             "mailrun-client", failure -> logger.error("Failure on the I/O thread", failure));
-    submissions = new SubmissionQueue(loop);
     var context =
         new NodeConnection.Context(
             loop, new NettyNetwork(loop, sslContext, null), FrameBatcher.createAdaptive(loop));
@@ -45,45 +45,71 @@ final class ClusterSession implements RequestSession {
         new ClusterClient(
             context,
             new SecureRandom(),
-            new ClusterClient.Settings(options.addresses(), options.accessToken()),
-            new SendFailures(submissions::recordFailure));
+            new ClusterClient.Settings(options.addresses(), options.accessToken()));
+    submissions = new SubmissionQueue(loop, cluster.getSendOrder());
   }
 
   /** Calls {@code callback} once: on the I/O thread, or in this frame if the queue is full. */
   @Override
   public void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback) {
-    submit(command, timeoutNanos, Runnable::run, callback);
+    submitCommand(command, false, timeoutNanos, Runnable::run, callback);
   }
 
   @Override
   public void submit(
       Command command, long timeoutNanos, Executor executor, Consumer<CommandResult> callback) {
-    Consumer<CommandResult> deliver =
-        result ->
-            executor.execute(
-                () -> {
-                  if (command.hasSend()) {
-                    submissions.recordDelivery(command);
-                  }
-                  callback.accept(result);
-                });
-    LongConsumer action = callNanos -> cluster.submit(command, callNanos, timeoutNanos, deliver);
-    CommandResult refusal =
-        command.hasSend()
-            ? submissions.offerSend(command, action)
-            : submissions.offerCall(command, action);
-    if (refusal != null && SubmissionQueue.isRefusalBehind(refusal)) {
-      executor.execute(() -> callback.accept(refusal));
-    } else if (refusal != null) {
-      deliver.accept(refusal);
+    submitCommand(command, pipelinesSends, timeoutNanos, executor, callback);
+  }
+
+  private void submitCommand(
+      Command command,
+      boolean isPipelined,
+      long timeoutNanos,
+      Executor executor,
+      Consumer<CommandResult> callback) {
+    if (!command.hasSend()) {
+      Consumer<CommandResult> deliver = result -> executor.execute(() -> callback.accept(result));
+      CommandResult refusal =
+          submissions.offerCall(command, () -> cluster.submit(command, timeoutNanos, deliver));
+      if (refusal != null) {
+        deliver.accept(refusal);
+      }
+      return;
     }
+    SubmissionQueue.Offer offer =
+        submissions.offerSend(
+            command,
+            isPipelined,
+            ticket ->
+                cluster.submitInOrder(
+                    command,
+                    ticket,
+                    timeoutNanos,
+                    result -> deliverResult(ticket, result, executor, callback)));
+    if (offer.refusal() != null) {
+      deliverResult(offer.ticket(), offer.refusal(), executor, callback);
+    }
+  }
+
+  private void deliverResult(
+      SendOrder.Ticket ticket,
+      CommandResult result,
+      Executor executor,
+      Consumer<CommandResult> callback) {
+    executor.execute(
+        () -> {
+          if (Results.isRetryable(result)) {
+            ticket.recordDelivery(loop.getNanoTime());
+          }
+          callback.accept(result);
+        });
   }
 
   /** Calls {@code callback} as {@link #submit} does. */
   @Override
   public void query(Query query, long timeoutNanos, Consumer<QueryResult> callback) {
     CommandResult refusal =
-        submissions.offerCall(query, callNanos -> cluster.query(query, timeoutNanos, callback));
+        submissions.offerCall(query, () -> cluster.query(query, timeoutNanos, callback));
     if (refusal != null) {
       callback.accept(Results.toQueryResult(refusal));
     }

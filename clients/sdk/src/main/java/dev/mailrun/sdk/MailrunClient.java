@@ -149,8 +149,11 @@ public final class MailrunClient implements AutoCloseable {
 
   /**
    * Sends an event without blocking. Sends to one run are accepted in the order of their calls, and
-   * if one fails retryably or ends unknown, so do those behind it. If too many are in flight, the
-   * result is a refusal with {@link ErrorCode#OVERLOADED}.
+   * if one fails retryably or ends unknown, so do those behind it, and all new ones until the
+   * caller repeats it. If too many are in flight, the result is a refusal with {@link
+   * ErrorCode#OVERLOADED}.
+   *
+   * @see Builder#independentSends
    */
   public <T> CompletableFuture<SendResult> sendAsync(
       String runId, EventKey<T> key, @Nullable T payload, ReferenceId referenceId) {
@@ -586,6 +589,7 @@ public final class MailrunClient implements AutoCloseable {
     private Executor callbackExecutor = Thread::startVirtualThread;
     private PayloadCodec codec = JacksonCodec.DEFAULT;
     private boolean failsOnUnknownConflict;
+    private boolean hasIndependentSends;
     private Supplier<Map<String, String>> headerSource = Map::of;
 
     private Builder(ConnectionOptions connection) {
@@ -610,6 +614,15 @@ public final class MailrunClient implements AutoCloseable {
      */
     public Builder callbackExecutor(Executor callbackExecutor) {
       this.callbackExecutor = callbackExecutor;
+      return this;
+    }
+
+    /**
+     * Lets a later send overtake an asynchronous one that has failed retryably. Set this if the
+     * application drops such sends, which would otherwise block their runs for this client.
+     */
+    public Builder independentSends() {
+      hasIndependentSends = true;
       return this;
     }
 
@@ -640,7 +653,7 @@ public final class MailrunClient implements AutoCloseable {
 
     /** Creates the client. It connects at its first request. */
     public MailrunClient build() {
-      return buildWithSession(new ClusterSession(connection));
+      return buildWithSession(new ClusterSession(connection, !hasIndependentSends));
     }
 
     /** Creates a client without a connection. It is public for the test kit. */

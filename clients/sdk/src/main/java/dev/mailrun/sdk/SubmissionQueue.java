@@ -6,10 +6,10 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.transport.EventLoop;
-import dev.mailrun.transport.client.SendFailures;
+import dev.mailrun.transport.client.SendOrder;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,22 +24,26 @@ final class SubmissionQueue {
   private static final CommandResult QUEUE_FULL =
       Results.create(ResultCode.RESULT_CODE_OVERLOADED, "The client's I/O thread is behind");
 
-  private record Submission(LongConsumer action, long callNanos, int sizeBytes) {}
+  /** {@code refusal} is null if the send was queued. */
+  record Offer(SendOrder.Ticket ticket, @Nullable CommandResult refusal) {}
+
+  private record Submission(Runnable action, int sizeBytes) {}
 
   private final EventLoop loop;
+  private final SendOrder order;
 
   // Guarded by this.
   private final Queue<Submission> submissions = new ArrayDeque<>();
-  private final SendFailures failures = new SendFailures();
   private long queuedBytes;
   private boolean closed;
 
-  SubmissionQueue(EventLoop loop) {
+  SubmissionQueue(EventLoop loop, SendOrder order) {
     this.loop = loop;
+    this.order = order;
   }
 
-  /** Returns the refusal, or null if {@code action} will receive the time of this call. */
-  synchronized @Nullable CommandResult offerCall(MessageLite request, LongConsumer action) {
+  /** Returns the refusal, or null if {@code action} will run on the loop. */
+  synchronized @Nullable CommandResult offerCall(MessageLite request, Runnable action) {
     requireOpen();
     if (submissions.size() >= MAX_QUEUED_COUNT || queuedBytes >= MAX_QUEUED_BYTES) {
       return QUEUE_FULL;
@@ -49,47 +53,28 @@ final class SubmissionQueue {
   }
 
   /**
-   * Does the same as {@link #offerCall}, and also refuses the sends behind a refused one. Unless
-   * the result {@linkplain #isRefusalBehind is such a refusal}, {@link #recordDelivery} must
-   * follow.
+   * Registers {@code send} and queues {@code action} in one step, so that the loop gets sends in
+   * the order of their tickets.
    */
-  synchronized @Nullable CommandResult offerSend(Command send, LongConsumer action) {
+  synchronized Offer offerSend(
+      Command send, boolean isPipelined, Consumer<SendOrder.Ticket> action) {
     requireOpen();
-    long nowNanos = loop.getNanoTime();
-    CommandResult refusal = failures.checkSend(send, nowNanos);
-    if (refusal != null) {
-      return refusal;
+    SendOrder.Ticket ticket = order.registerSend(send, isPipelined, loop.getNanoTime());
+    CommandResult refusal = ticket.getRefusal();
+    if (refusal == null) {
+      refusal = offerCall(send, () -> action.accept(ticket));
+      if (refusal != null) {
+        order.recordImmediateFailure(ticket, refusal);
+      }
     }
-    failures.recordOpenSend(send);
-    refusal = offerCall(send, action);
-    if (refusal != null) {
-      failures.recordFailure(send, refusal, nowNanos);
-    }
-    return refusal;
-  }
-
-  /** Such a refusal does not prolong the failure, or a steady sender would never get through. */
-  static boolean isRefusalBehind(CommandResult refusal) {
-    return !refusal.equals(QUEUE_FULL);
-  }
-
-  synchronized void recordDelivery(Command send) {
-    failures.recordDelivery(send, loop.getNanoTime());
-  }
-
-  /**
-   * Notes that a send failed on the I/O thread. If this queue recorded the refusal of a later send
-   * instead, it would refuse the repetition of {@code send}, and admit that of the later one.
-   */
-  synchronized void recordFailure(Command send, CommandResult result) {
-    failures.recordFailure(send, result, loop.getNanoTime());
+    return new Offer(ticket, refusal);
   }
 
   /** Makes later calls throw, and runs {@code lastAction} after the queued ones, once. */
   synchronized void close(Runnable lastAction) {
     if (!closed) {
       closed = true;
-      enqueueAction(callNanos -> lastAction.run(), 0);
+      enqueueAction(lastAction, 0);
     }
   }
 
@@ -99,9 +84,9 @@ final class SubmissionQueue {
     }
   }
 
-  private void enqueueAction(LongConsumer action, int sizeBytes) {
+  private void enqueueAction(Runnable action, int sizeBytes) {
     queuedBytes += sizeBytes;
-    submissions.add(new Submission(action, loop.getNanoTime(), sizeBytes));
+    submissions.add(new Submission(action, sizeBytes));
     if (submissions.size() == 1) {
       loop.execute(this::runBatch);
     }
@@ -109,7 +94,7 @@ final class SubmissionQueue {
 
   private void runBatch() {
     for (Submission submission : takeBatch()) {
-      submission.action().accept(submission.callNanos());
+      submission.action().run();
     }
   }
 

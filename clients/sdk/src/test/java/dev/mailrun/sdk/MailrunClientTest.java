@@ -185,11 +185,11 @@ class MailrunClientTest {
     Runnable delivery = callbacks.take();
     answerWith(ResultCode.RESULT_CODE_ACCEPTED);
 
-    Thread.sleep(300); // Exceeds the 100 ms for which a delivered failure blocks the run.
+    Thread.sleep(300);
     assertThat(client.send("order", PAYMENT, new Payment(6), ReferenceId.of("evt_2")))
         .isInstanceOfSatisfying(
             SendResult.Refused.class,
-            refusal -> assertThat(refusal.message()).contains("An earlier send to the run failed"));
+            refusal -> assertThat(refusal.message()).contains("\"evt_1\" failed; repeat it first"));
 
     delivery.run();
     assertThat(unanswered).isDone();

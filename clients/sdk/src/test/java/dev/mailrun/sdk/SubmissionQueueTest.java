@@ -1,7 +1,6 @@
 package dev.mailrun.sdk;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +8,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.transport.ManualEventLoop;
-import dev.mailrun.transport.client.SendFailures;
+import dev.mailrun.transport.client.SendOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +17,14 @@ import org.junit.jupiter.api.Test;
 
 class SubmissionQueueTest {
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final SubmissionQueue queue = new SubmissionQueue(loop);
+  private final SendOrder order = new SendOrder();
+  private final SubmissionQueue queue = new SubmissionQueue(loop, order);
   private final List<String> executedNames = new ArrayList<>();
 
   @BeforeEach
   void fillQueue() {
     for (int count = 0; count < SubmissionQueue.MAX_QUEUED_COUNT; count++) {
-      queue.offerCall(Command.getDefaultInstance(), callNanos -> executedNames.add("call"));
+      queue.offerCall(Command.getDefaultInstance(), () -> executedNames.add("call"));
     }
   }
 
@@ -55,8 +55,9 @@ class SubmissionQueueTest {
   @Test
   void repetitionStartsAtASendThatFailedOnTheLoopBeforeTheQueueRefusedTheNext() {
     var refusal = CommandResult.newBuilder().setCode(RESULT_CODE_OVERLOADED).build();
-    new SendFailures(queue::recordFailure).recordFailure(createSend("first"), refusal, 0);
+    SendOrder.Ticket first = order.registerSend(createSend("first"), true, 0);
     assertThat(offerSend("second")).isNotNull();
+    order.recordImmediateFailure(first, refusal);
     loop.advance(0);
 
     offerSend("first");
@@ -67,21 +68,14 @@ class SubmissionQueueTest {
   }
 
   @Test
-  void failureBlocksLaterSendsUntil100MillisecondsAfterItsDelivery() {
-    loop.advance(0);
+  void failureBlocksNewSendsHoweverLateTheyAreCalled() {
+    assertThat(offerSend("first")).isNotNull();
+
+    for (String referenceId : List.of("second", "third")) {
+      loop.advance(SECONDS.toNanos(3_600));
+      assertThat(offerSend(referenceId)).isNotNull();
+    }
     assertThat(offerSend("first")).isNull();
-    var refusal = CommandResult.newBuilder().setCode(RESULT_CODE_OVERLOADED).build();
-    queue.recordFailure(createSend("first"), refusal);
-
-    loop.advance(SECONDS.toNanos(5));
-    assertThat(offerSend("second")).matches(SubmissionQueue::isRefusalBehind);
-    loop.advance(SECONDS.toNanos(5));
-    queue.recordDelivery(createSend("first"));
-    loop.advance(MILLISECONDS.toNanos(99));
-    assertThat(offerSend("third")).isNotNull();
-
-    loop.advance(MILLISECONDS.toNanos(1));
-    assertThat(offerSend("fourth")).isNull();
   }
 
   @Test
@@ -89,16 +83,18 @@ class SubmissionQueueTest {
     loop.advance(0);
     Command large = createSend("x".repeat(SubmissionQueue.MAX_QUEUED_BYTES / 128));
     for (int count = 0; count < 128; count++) {
-      assertThat(queue.offerCall(large, callNanos -> {})).isNull();
+      assertThat(queue.offerCall(large, () -> {})).isNull();
     }
 
-    assertThat(queue.offerCall(large, callNanos -> {})).isNotNull();
+    assertThat(queue.offerCall(large, () -> {})).isNotNull();
     loop.advance(0);
-    assertThat(queue.offerCall(large, callNanos -> {})).isNull();
+    assertThat(queue.offerCall(large, () -> {})).isNull();
   }
 
   private @Nullable CommandResult offerSend(String referenceId) {
-    return queue.offerSend(createSend(referenceId), callNanos -> executedNames.add(referenceId));
+    return queue
+        .offerSend(createSend(referenceId), true, ticket -> executedNames.add(referenceId))
+        .refusal();
   }
 
   private static Command createSend(String referenceId) {

@@ -96,6 +96,7 @@ final class ClusterOptions {
     return MailrunClient.builder(
             new ConnectionOptions(addresses, access.readToken(), access.getCaFile()))
         .callbackExecutor(Runnable::run)
+        .independentSends()
         .build();
   }
 

@@ -19,7 +19,8 @@ import java.util.List;
 
 /**
  * An SDK client sends bursts of events to each run without waiting for answers, and repeats none.
- * Whichever of them are stored must be in the order of the calls, also those that ended unknown.
+ * Whichever of them are stored must be in the order of the calls, also those that ended unknown. A
+ * {@link SlowPipeline} sends to one more run.
  */
 final class PipeliningScenario {
   private static final Duration DURATION = Duration.ofMillis(Workloads.DURATION_MILLIS);
@@ -33,6 +34,7 @@ final class PipeliningScenario {
     for (int index = 0; index < RUN_COUNT; index++) {
       planRun(simulation);
     }
+    new SlowPipeline(simulation, startIdleRun(simulation)).planPass(0);
     simulation.faults.planRandomFaults(DURATION);
     simulation.scheduler.runFor(DURATION);
     simulation.heal();

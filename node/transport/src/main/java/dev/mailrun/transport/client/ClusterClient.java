@@ -98,7 +98,7 @@ public final class ClusterClient {
   private final Router router;
   private final TimerQueue timers;
   private final Set<Operation> pendingOperations = new LinkedHashSet<>();
-  private final SendFailures sendFailures;
+  private final SendOrder sendOrder = new SendOrder();
   private final SendSequencer sequencer;
   private final CommandWindow windowWithoutMap = new CommandWindow();
   private @Nullable Runnable onIdle;
@@ -108,45 +108,35 @@ public final class ClusterClient {
 
   /** {@code random} generates reference IDs, so its sequence must be unique to this client. */
   public ClusterClient(NodeConnection.Context context, RandomGenerator random, Settings settings) {
-    this(context, random, settings, new SendFailures());
-  }
-
-  /** Creates a client that records its failed sends in {@code sendFailures}, on its loop. */
-  public ClusterClient(
-      NodeConnection.Context context,
-      RandomGenerator random,
-      Settings settings,
-      SendFailures sendFailures) {
-    this.sendFailures = sendFailures;
     this.loop = context.loop();
     this.random = random;
     this.settings = settings;
     this.router = new Router(context, random, settings, this);
     this.timers = new TimerQueue(loop);
-    this.sequencer = new SendSequencer(loop, sendFailures, this::startCall);
+    this.sequencer = new SendSequencer(this::startCall);
+  }
+
+  /** Returns the order of this client's sends. Unlike the client, any thread may use it. */
+  public SendOrder getSendOrder() {
+    return sendOrder;
   }
 
   /** Submits a command. A send without a reference ID gets a random one. */
   public void submit(Command request, long timeoutNanos, Consumer<CommandResult> callback) {
-    submit(request, loop.getNanoTime(), timeoutNanos, callback);
-  }
-
-  /** Submits a command for a call that another thread made at {@code callNanos}. */
-  public void submit(
-      Command request, long callNanos, long timeoutNanos, Consumer<CommandResult> callback) {
     Command command = Idempotency.addRetryIdentity(request, random);
-    boolean isOrdered = settings.ordersSends() && command.hasSend();
+    if (settings.ordersSends() && command.hasSend()) {
+      SendOrder.Ticket ticket = sendOrder.registerSend(command, false, loop.getNanoTime());
+      submitInOrder(command, ticket, timeoutNanos, callback);
+      return;
+    }
     int slot = Slots.computeSlot(command.getRunId());
-    CommandResult refusal =
-        isOrdered ? admitOrderedSend(command, slot, callNanos) : admitCommand(command, slot, 0);
+    CommandResult refusal = admitCommand(command, slot, 0);
     if (refusal != null) {
       loop.execute(() -> callback.accept(refusal));
       return;
     }
     Consumer<CommandResult> onResult = trackCommand(command, slot, callback);
-    if (isOrdered) {
-      sequencer.submit(command, computeDeadline(timeoutNanos), onResult);
-    } else if (Idempotency.isClientKeySend(command)) {
+    if (Idempotency.isClientKeySend(command)) {
       sequencer.submitQueue(
           List.of(command), computeDeadline(timeoutNanos), Results::isRetryable, List.of(onResult));
     } else {
@@ -155,6 +145,23 @@ public final class ClusterClient {
           computeDeadline(timeoutNanos),
           OptionalLong.empty());
     }
+  }
+
+  /** Submits a send with a reference ID. Sends must be submitted in the order of their tickets. */
+  public void submitInOrder(
+      Command send, SendOrder.Ticket ticket, long timeoutNanos, Consumer<CommandResult> callback) {
+    int slot = Slots.computeSlot(send.getRunId());
+    CommandResult refusal = admitOrderedSend(send, ticket, slot);
+    if (refusal != null) {
+      loop.execute(() -> callback.accept(refusal));
+      return;
+    }
+    Consumer<CommandResult> onResult =
+        result -> {
+          sendOrder.recordResult(ticket, result);
+          callback.accept(result);
+        };
+    sequencer.submit(send, computeDeadline(timeoutNanos), trackCommand(send, slot, onResult));
   }
 
   /**
@@ -206,7 +213,7 @@ public final class ClusterClient {
       } else {
         loop.execute(() -> batch.setResult(index, refusal));
         if (refusalBehind == null && isRepeated.test(refusal)) {
-          refusalBehind = SendFailures.createRefusalBehind(refusal);
+          refusalBehind = SendOrder.createRefusalBehind(refusal);
         }
       }
     }
@@ -334,12 +341,13 @@ public final class ClusterClient {
     return operation;
   }
 
-  private @Nullable CommandResult admitOrderedSend(Command send, int slot, long callNanos) {
-    CommandResult refusal = sendFailures.checkSend(send, callNanos);
+  private @Nullable CommandResult admitOrderedSend(
+      Command send, SendOrder.Ticket ticket, int slot) {
+    CommandResult refusal = sendOrder.checkStart(ticket);
     if (refusal == null) {
       refusal = admitCommand(send, slot, sequencer.countSends(send.getRunId()));
-      if (refusal != null && Results.isRetryable(refusal)) {
-        sendFailures.recordFailure(send, refusal, loop.getNanoTime());
+      if (refusal != null) {
+        sendOrder.recordResult(ticket, refusal);
       }
     }
     return refusal;

@@ -17,7 +17,6 @@ import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,6 +61,8 @@ final class SendSequencer {
 
     /** What the next request carries. It is null while the route to a key is unknown. */
     @Nullable Command attempt;
+
+    boolean hasCachedRoute;
 
     /** The final answer, which waits for those of the earlier sends. */
     @Nullable CommandResult result;
@@ -111,15 +112,11 @@ final class SendSequencer {
     }
   }
 
-  private final EventLoop loop;
   private final CallStarter starter;
   private final Map<String, ArrayDeque<Send>> queuesByRunId = new HashMap<>();
-  private final SendFailures failures;
   private final KeyRouteCache routes = new KeyRouteCache();
 
-  SendSequencer(EventLoop loop, SendFailures failures, CallStarter starter) {
-    this.loop = loop;
-    this.failures = failures;
+  SendSequencer(CallStarter starter) {
     this.starter = starter;
   }
 
@@ -162,7 +159,7 @@ final class SendSequencer {
         starter.startCall(new Lookup(queue), first.deadlineNanos, OptionalLong.empty());
         return;
       }
-      bindSends(queue, KeyRoutes.newBuilder().addRoutes(route).setIsCommon(true).build());
+      bindSends(queue, KeyRoutes.newBuilder().addRoutes(route).setIsCommon(true).build(), true);
     }
     int sendCount = 0;
     int byteCount = 0;
@@ -185,12 +182,13 @@ final class SendSequencer {
   }
 
   /** Gives the first sends of {@code queue}, which have no route, those of a lookup. */
-  private static void bindSends(ArrayDeque<Send> queue, KeyRoutes found) {
+  private static void bindSends(ArrayDeque<Send> queue, KeyRoutes found, boolean isCached) {
     int maxCount = found.getIsCommon() ? Limits.MAX_FOLLOWING_SENDS + 1 : found.getRoutesCount();
     Iterator<Send> sends = queue.iterator();
     for (int index = 0; index < maxCount && sends.hasNext(); index++) {
       Send send = sends.next();
       if (send.attempt == null) {
+        send.hasCachedRoute = isCached;
         send.attempt =
             KeyRouting.bindSend(send.command, found.getRoutes(found.getIsCommon() ? 0 : index));
       }
@@ -200,10 +198,8 @@ final class SendSequencer {
   private void failQueue(ArrayDeque<Send> queue, CommandResult result) {
     Command first = queue.getFirst().command;
     routes.removeRoute(first.getRunId());
-    if (queuesByRunId.remove(first.getRunId(), queue)) {
-      failures.recordFailure(first, result, loop.getNanoTime());
-    }
-    CommandResult refusal = SendFailures.createRefusalBehind(result);
+    queuesByRunId.remove(first.getRunId(), queue);
+    CommandResult refusal = SendOrder.createRefusalBehind(result);
     queue.removeFirst().complete(result);
     queue.forEach(send -> send.complete(refusal));
   }
@@ -240,7 +236,7 @@ final class SendSequencer {
       QueryResult result = response.getQueryResult();
       if (result.hasKeyRoutes()) {
         routes.addRoutes(query.getRunId(), result.getKeyRoutes());
-        bindSends(queue, result.getKeyRoutes());
+        bindSends(queue, result.getKeyRoutes(), false);
         startGroup(queue);
       } else {
         failQueue(
@@ -343,6 +339,12 @@ final class SendSequencer {
     }
 
     private void recordAnswer(Send send, CommandResult answer) {
+      if (send.hasCachedRoute && answer.getCode() == ResultCode.RESULT_CODE_PERMISSION_DENIED) {
+        // A former holder outside the caller's prefix cannot redirect the send.
+        routes.removeRoute(send.command.getRunId());
+        send.attempt = null;
+        return;
+      }
       Command next =
           Idempotency.isClientKeySend(send.command)
               ? KeyRouting.findNextAttempt(send.getAttempt(), answer)
@@ -352,6 +354,7 @@ final class SendSequencer {
       } else {
         routes.removeRoute(send.command.getRunId());
         send.attempt = next;
+        send.hasCachedRoute = false;
         send.doubtStartNanos = OptionalLong.empty();
       }
     }

@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DISK_FULL;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,10 +71,16 @@ class SendSequencerTest {
 
   private void submitSends(String runId, int firstIndex, int endIndex) {
     for (int index = firstIndex; index < endIndex; index++) {
-      client.submit(
-          createSend(runId, index, "a"),
+      Command send = createSend(runId, index, "a");
+      var ticket = client.getSendOrder().registerSend(send, true, cluster.loop.getNanoTime());
+      client.submitInOrder(
+          send,
+          ticket,
           SECONDS.toNanos(10),
-          result -> results.add(result.getCode()));
+          result -> {
+            ticket.recordDelivery(cluster.loop.getNanoTime());
+            results.add(result.getCode());
+          });
     }
   }
 
@@ -191,6 +200,119 @@ class SendSequencerTest {
     cluster.advanceMillis(10);
 
     assertThat(acceptedIndexes).containsExactly(0, 1);
+  }
+
+  private void failFirstSend() {
+    resultByIndex = index -> RESULT_CODE_DISK_FULL;
+    submitSends("run", 0, 1);
+    cluster.advanceMillis(10);
+    resultByIndex = index -> RESULT_CODE_ACCEPTED;
+  }
+
+  @Test
+  void newSendsOfASlowCallerNeverOvertakeAFailedOne() {
+    failFirstSend();
+    for (int index = 1; index < 4; index++) {
+      cluster.advanceMillis(60_000);
+      submitSends("run", index, index + 1);
+    }
+
+    submitSends("run", 0, 5);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void repetitionOfALaterSendSkipsAnAbandonedOne() {
+    failFirstSend();
+    submitSends("run", 1, 2);
+    submitSends("run", 1, 2);
+    cluster.advanceMillis(100);
+    assertThat(acceptedIndexes).isEmpty();
+
+    submitSends("run", 1, 3);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(1, 2);
+  }
+
+  @Test
+  void refusalBehindAnEarlierFailureOfTheSameSendSkipsNothing() {
+    failFirstSend();
+    submitSends("run", 1, 2);
+    failFirstSend();
+    cluster.advanceMillis(1_000);
+
+    submitSends("run", 1, 2);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).isEmpty();
+  }
+
+  @Test
+  void failureOfABlockingSendAffectsNoLaterCall() {
+    resultByIndex = index -> index == 0 ? RESULT_CODE_DISK_FULL : RESULT_CODE_ACCEPTED;
+    client.submit(createSend("run", 0, "a"), SECONDS.toNanos(10), result -> {});
+    cluster.advanceMillis(10);
+
+    submitSends("run", 1, 2);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(1);
+  }
+
+  @Test
+  void sendThatWasRegisteredBeforeAFailureIsRefusedAfterItsRepetitionIsRegistered() {
+    resultByIndex = index -> RESULT_CODE_DISK_FULL;
+    submitSends("run", 0, 1);
+    Command second = createSend("run", 1, "a");
+    var secondTicket = client.getSendOrder().registerSend(second, true, 0);
+    cluster.advanceMillis(1_000);
+    resultByIndex = index -> RESULT_CODE_ACCEPTED;
+    Command first = createSend("run", 0, "a");
+    var firstTicket = client.getSendOrder().registerSend(first, true, 0);
+
+    client.submitInOrder(second, secondTicket, SECONDS.toNanos(10), result -> {});
+    client.submitInOrder(first, firstTicket, SECONDS.toNanos(10), result -> {});
+    submitSends("run", 1, 3);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void denialOnACachedRouteIsRepeatedOnACurrentOne() {
+    var holderId = new AtomicReference<>("legacy-1");
+    leader.responder =
+        request -> {
+          if (!request.hasQuery()) {
+            boolean isDenied = request.getCommand().getRunId().equals("legacy-1");
+            return FakeCluster.answer(
+                isDenied ? RESULT_CODE_PERMISSION_DENIED : RESULT_CODE_ACCEPTED);
+          }
+          Response.Builder response = Response.newBuilder();
+          var found = response.getQueryResultBuilder().setCode(ResultCode.RESULT_CODE_OK);
+          found
+              .getKeyRoutesBuilder()
+              .setIsCommon(true)
+              .addRoutesBuilder()
+              .getRunBuilder()
+              .setRunId(holderId.get());
+          return response;
+        };
+    cluster.map = cluster.map.toBuilder().setStateMachineVersion(5).build();
+    Command.Builder send = createSend(Keys.formatRecordId("eu/7"), 0, "a").toBuilder();
+    send.getSendBuilder().getKeyBuilder().setKey("eu/7");
+
+    for (String runId : List.of("legacy-1", "legacy-1", "eu/order-17")) {
+      holderId.set(runId);
+      submitBatch(send.build(), send.build());
+      cluster.advanceMillis(100);
+    }
+
+    assertThat(results.subList(0, 4)).containsOnly(RESULT_CODE_PERMISSION_DENIED);
+    assertThat(results.subList(4, 6)).containsOnly(RESULT_CODE_ACCEPTED);
   }
 
   @Test

@@ -12,7 +12,7 @@ public interface RequestSession {
   /** Calls {@code callback} once, on any thread. */
   void submit(Command command, long timeoutNanos, Consumer<CommandResult> callback);
 
-  /** Calls {@code callback} once, through {@code executor}. */
+  /** Calls {@code callback} once, through {@code executor}, for a caller that does not wait. */
   default void submit(
       Command command, long timeoutNanos, Executor executor, Consumer<CommandResult> callback) {
     submit(command, timeoutNanos, result -> executor.execute(() -> callback.accept(result)));
