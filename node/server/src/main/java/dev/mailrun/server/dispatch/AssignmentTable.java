@@ -47,6 +47,12 @@ import org.jspecify.annotations.Nullable;
 final class AssignmentTable {
   private static final CommandResult OK = Results.create(ResultCode.RESULT_CODE_OK, "");
 
+  /** After this code, a worker of any release discards its handler. */
+  private static final CommandResult TRUNCATED =
+      Results.create(
+          ResultCode.RESULT_CODE_TASK_LOST,
+          "The run is parked, and the end of the commit may not be recorded");
+
   private final Leadership leadership;
   private final TaskRouter router;
   private final RunHints hints;
@@ -217,7 +223,7 @@ final class AssignmentTable {
               assignment.releasePermits();
             }
             onCommandResult(assignment, commit, result);
-            callback.accept(result);
+            callback.accept(commit.mayBeTruncated(result) ? TRUNCATED : result);
           });
     }
   }
@@ -265,6 +271,7 @@ final class AssignmentTable {
     }
     if (result.getCode() == ResultCode.RESULT_CODE_OK
         && commit.cachedHandler() != null
+        && !commit.mayBeTruncated(result)
         && !result.getTaskContinues()) {
       assignment.worker.firstCachedHandlerNumber =
           Math.max(assignment.worker.firstCachedHandlerNumber, commit.firstCachedHandlerNumber());

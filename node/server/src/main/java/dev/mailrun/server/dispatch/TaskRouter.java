@@ -129,7 +129,9 @@ record TaskRouter(
     } else if (losses.count() >= SUSPECT_LOSS_COUNT) {
       task.setWorkerLossCount(losses.count()).setWorkerSurvivalMicros(losses.survivalMicros());
     }
-    return task.setToken(token).setClusterTime(leadership.getClusterTime());
+    return task.setToken(token)
+        .setClusterTime(leadership.getClusterTime())
+        .setRecoveryId(leadership.getEngine().getRecoveryId());
   }
 
   private static RunHints.CachedHandler restrictTo(

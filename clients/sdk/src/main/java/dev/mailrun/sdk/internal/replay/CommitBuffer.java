@@ -180,10 +180,13 @@ final class CommitBuffer {
   /** Reports a failure. Step results are committed first, so that a retry does not repeat them. */
   List<Command> drainWithFailure(int firstPosition, FailTask.Builder failure) {
     List<Command> commands = new ArrayList<>(2);
-    // A decoding error that ended the handler stays unrecorded, so that fixed code can decode.
-    while (!entries.isEmpty() && EventDecoder.isHandlerError(entries.getLast())) {
-      entries.removeLast();
-      failure.setDecodingFailed(true);
+    boolean isLastEntry = true;
+    while (!entries.isEmpty() && isRecomputable(entries.getLast())) {
+      HistoryEntry dropped = entries.removeLast();
+      if (isLastEntry && EventDecoder.isHandlerError(dropped)) {
+        failure.setDecodingFailed(true);
+      }
+      isLastEntry &= ScopeRunner.isFailureMarker(dropped);
     }
     if (labels != null && labels.getEntryIndex() >= entries.size()) {
       // The next task executes that code again, and may take another branch.
@@ -201,6 +204,22 @@ final class CommitBuffer {
         .setStepStarted(hasUnrecordedStep);
     commands.add(Command.newBuilder().setRunId(runId).setFailTask(failure).build());
     return commands;
+  }
+
+  /**
+   * Returns whether the next task can do without {@code entry}, if nothing follows it. Such an
+   * entry stays unrecorded at a failure, because fixed code may decode the event, stay in the
+   * scope, or lack the call.
+   */
+  private static boolean isRecomputable(HistoryEntry entry) {
+    return switch (entry.getMarker().getKind()) {
+      case MARKER_KIND_TIME,
+          MARKER_KIND_RANDOM,
+          MARKER_KIND_VERSION,
+          MARKER_KIND_CANCELLATION_CHECK ->
+          true;
+      default -> EventDecoder.isHandlerError(entry) || ScopeRunner.isFailureMarker(entry);
+    };
   }
 
   private CommitTask.Builder startCommit(int position) {

@@ -20,6 +20,7 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class HistoryCursor implements ScopedState {
   private final SelectedVersions versions = new SelectedVersions();
   private final ReadTracker reads = new ReadTracker();
   private final HeaderTracker headers;
+  private final List<MarkerEntry> skippedFailures = new ArrayList<>(0);
   private List<HistoryEntry> page;
   private int pageIndex;
   private int position;
@@ -170,9 +172,25 @@ final class HistoryCursor implements ScopedState {
 
   /**
    * Returns the next committed entry, or null if the handler has passed them all. It skips the
-   * version markers that need no call in the code.
+   * version markers that need no call in the code, and the failure markers of scopes.
    */
   @Nullable HistoryEntry peek() {
+    HistoryEntry entry = peekWithFailures();
+    while (entry != null && ScopeRunner.isFailureMarker(entry)) {
+      skippedFailures.add(entry.getMarker());
+      advance();
+      entry = peekWithFailures();
+    }
+    return entry;
+  }
+
+  /** Returns the failure markers that {@link #peek} has skipped since the last step or wait. */
+  List<MarkerEntry> getSkippedFailures() {
+    return skippedFailures;
+  }
+
+  /** Like {@link #peek}, but stops at the failure marker of a scope. */
+  @Nullable HistoryEntry peekWithFailures() {
     gate.checkActive();
     while (position < historyLength) {
       if (pageIndex == page.size()) {
@@ -210,6 +228,9 @@ final class HistoryCursor implements ScopedState {
     reads.addEntry(entry, position, scopeStartPosition);
     headers.addWait(entry.getWait());
     position++;
+    if (!skippedFailures.isEmpty() && !entry.hasMarker()) {
+      skippedFailures.clear();
+    }
     trailingMarkerCount = entry.hasMarker() ? trailingMarkerCount + 1 : 0;
     passedBytes += scopeStartPosition == NO_SCOPE ? 0 : entry.getSerializedSize();
     switch (entry.getMarker().getKind()) {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * be replayed where its record is no substitute: if it threw, since only the body can recreate the
  * exception, and if it recorded a version, since that marker keeps code without the version away.
  *
+ * <p>The marker of an exception is only for readers of the history. Code that no longer throws
+ * skips it.
+ *
  * <p>A record holds the outcomes of earlier children that were claimed in the entries it replaces.
  * Once they are large, the next record replaces only the entries after it, and need not copy them.
  *
@@ -93,6 +96,11 @@ final class ScopeRunner {
     }
   }
 
+  /** Returns whether {@code entry} records the exception that has ended a scope or a loop. */
+  static boolean isFailureMarker(HistoryEntry entry) {
+    return entry.getMarker().hasScope() && entry.getMarker().hasFailure();
+  }
+
   private int allocateOrdinal(String name) {
     // Unlike the position, the key position does not depend on when version markers are skipped.
     if (ordinalKeyPosition != cursor.getKeyPosition()) {
@@ -154,7 +162,7 @@ final class ScopeRunner {
 
     OpenScope(MarkerKind kind, String name, TypeToken<S> type) {
       // Passes skippable version markers, so that no execution had a later start position.
-      var unused = cursor.peek();
+      var unused = cursor.peekWithFailures();
       this.kind = kind;
       this.name = name;
       this.type = type;
@@ -166,8 +174,9 @@ final class ScopeRunner {
 
     /** Passes the next entry if it is a result or a state of this scope, or else returns null. */
     @Nullable Loop<S> replayOutcome() {
-      MarkerEntry marker = peekRecord();
-      if (marker == null || marker.hasFailure()) {
+      MarkerEntry marker =
+          cursor.peekWithFailures() instanceof HistoryEntry entry ? entry.getMarker() : null;
+      if (marker == null || marker.hasFailure() || !isOwnRecord(marker)) {
         return null;
       }
       cursor.advance();
@@ -200,17 +209,11 @@ final class ScopeRunner {
       }
     }
 
-    private @Nullable MarkerEntry peekRecord() {
-      HistoryEntry entry = cursor.peek();
-      if (entry == null || entry.getMarker().getKind() != kind) {
-        return null;
-      }
-      MarkerEntry marker = entry.getMarker();
-      return marker.getName().equals(name)
-              && marker.getScope().getOrdinal() == ordinal
-              && marker.getScope().getStartPosition() <= startPosition
-          ? marker
-          : null;
+    private boolean isOwnRecord(MarkerEntry marker) {
+      return marker.getKind() == kind
+          && marker.getName().equals(name)
+          && marker.getScope().getOrdinal() == ordinal
+          && marker.getScope().getStartPosition() <= startPosition;
     }
 
     /** Returns null if a record would cost more than it saves. */
@@ -250,10 +253,11 @@ final class ScopeRunner {
     }
 
     private void recordFailure(RuntimeException cause) {
-      MarkerEntry recorded = peekRecord();
-      if (recorded != null && recorded.hasFailure()) {
+      HistoryEntry recorded = cursor.peekWithFailures();
+      if (recorded != null && isFailureMarker(recorded) && isOwnRecord(recorded.getMarker())) {
         cursor.advance();
-      } else if (cursor.peek() == null) {
+      } else if (recorded == null
+          && cursor.getSkippedFailures().stream().noneMatch(this::isOwnRecord)) {
         MarkerEntry.Builder marker =
             startMarker()
                 .setFailure(Failures.summarize(cause))

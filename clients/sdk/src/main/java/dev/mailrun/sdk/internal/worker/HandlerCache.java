@@ -1,5 +1,7 @@
 package dev.mailrun.sdk.internal.worker;
 
+import dev.mailrun.protocol.SkippedRanges;
+import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.HandlerExecution;
 import dev.mailrun.sdk.internal.replay.RunIdentity;
 import java.util.LinkedHashMap;
@@ -28,14 +30,27 @@ final class HandlerCache {
 
   /**
    * A handler that waits for the entry at {@code position}, and has seen {@code sizeBytes}. Its
-   * decoding rules are those of {@code stateMachineVersion}.
+   * decoding rules are those of {@code stateMachineVersion}, and its history is that of {@code
+   * recoveryId}.
    */
   record BlockedHandler(
       HandlerExecution execution,
       int position,
       long sizeBytes,
       long number,
-      int stateMachineVersion) {}
+      int stateMachineVersion,
+      long recoveryId) {
+    /**
+     * Returns whether the history of {@code task} continues what the handler has passed. It does
+     * not if another worker has finished the scope in which the handler waits.
+     */
+    boolean canResume(Task task) {
+      return position <= task.getHistoryLength()
+          && recoveryId == task.getRecoveryId()
+          && stateMachineVersion == task.getStateMachineVersion()
+          && !SkippedRanges.of(task).contains(position);
+    }
+  }
 
   private final int maxCount;
   private final long maxBytes;

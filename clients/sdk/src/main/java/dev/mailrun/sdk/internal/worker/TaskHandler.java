@@ -8,6 +8,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
@@ -65,11 +66,7 @@ final class TaskHandler {
     this.seenBytes = HistoryBlocks.computeExpandedSize(task);
     BlockedHandler cached = cache.isEmpty() ? null : cache.remove(RunIdentity.of(task));
     this.isAdmittedToCache = cached != null || cache.admitHandler();
-    if (cached != null
-        && (skippedRanges.contains(cached.position())
-            || cached.stateMachineVersion() != task.getStateMachineVersion())) {
-      // Another worker has finished the scope in which this handler waits, or its rules are
-      // outdated.
+    if (cached != null && !cached.canResume(task)) {
       cached.execution().abandon();
     } else if (cached != null) {
       execution = cached.execution();
@@ -190,8 +187,9 @@ final class TaskHandler {
   }
 
   /** Handles a commit after which the task does not continue. */
-  void onSuspended() {
-    if (isCacheable()) {
+  void onSuspended(CommandResult result) {
+    // A node of 0.4.0 answers a truncated commit with OK.
+    if (isCacheable() && !Results.mayBeTruncated(pendingCommands.getFirst().getCommit(), result)) {
       isBlocked = false;
       long sizeBytes = seenBytes + pendingCommands.getFirst().getSerializedSize();
       cache.put(
@@ -201,7 +199,8 @@ final class TaskHandler {
               resumePosition,
               sizeBytes,
               cacheNumber,
-              task.getStateMachineVersion()));
+              task.getStateMachineVersion(),
+              task.getRecoveryId()));
     }
   }
 

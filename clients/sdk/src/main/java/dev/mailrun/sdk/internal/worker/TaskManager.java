@@ -461,7 +461,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   private void onCommandApplied(ActiveTask task, CommandResult result) {
     if (!result.getTaskContinues()) {
-      task.handler.onSuspended();
+      task.handler.onSuspended(result);
       end(task);
       return;
     }

@@ -60,6 +60,7 @@ final class EngineNode implements Network, KeyValueReader {
   private long taskCounter;
   long taskClusterTime;
   long nodeMillis;
+  long recoveryId;
   Task lastTask;
 
   /**
@@ -198,6 +199,7 @@ final class EngineNode implements Network, KeyValueReader {
     return task.setToken(token)
         .setStateMachineVersion(stateMachineVersion)
         .setClusterTime(taskClusterTime)
+        .setRecoveryId(recoveryId)
         .setWorkerLossCount(suspectRunIds.contains(run.getRunId()) ? 10 : 0)
         .build();
   }
