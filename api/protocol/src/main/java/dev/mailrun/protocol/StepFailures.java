@@ -1,5 +1,7 @@
 package dev.mailrun.protocol;
 
+import java.util.Set;
+
 /** The types of recorded step failures that the worker causes, and not the step's function. */
 public final class StepFailures {
   public static final String INTERRUPTION_TYPE = "WorkerShutdown";
@@ -10,15 +12,22 @@ public final class StepFailures {
   /** Replaces the attempts that a reset has discarded. */
   public static final String RESET_TYPE = "StepReset";
 
+  /** The first state machine version with {@link Failure#getCountsAsAttempt}. */
+  public static final int FIRST_FLAG_VERSION = 5;
+
+  private static final Set<String> UNCOUNTED_TYPES =
+      Set.of(INTERRUPTION_TYPE, CANCELLATION_TYPE, CRASH_TYPE, WITHDRAWAL_TYPE, RESET_TYPE);
+
   private StepFailures() {}
 
   /** Returns whether {@code entry} counts toward {@code maxAttempts}. */
   public static boolean countsAsAttempt(StepEntry entry) {
-    String type = entry.getFailure().getType();
-    return !type.equals(INTERRUPTION_TYPE)
-        && !type.equals(CANCELLATION_TYPE)
-        && !type.equals(CRASH_TYPE)
-        && !type.equals(WITHDRAWAL_TYPE)
-        && !type.equals(RESET_TYPE);
+    Failure failure = entry.getFailure();
+    return failure.getCountsAsAttempt() || !UNCOUNTED_TYPES.contains(failure.getType());
+  }
+
+  /** Returns whether {@code entry} records an attempt that has not started. */
+  public static boolean isWithdrawal(StepEntry entry) {
+    return entry.getFailure().getType().equals(WITHDRAWAL_TYPE) && !countsAsAttempt(entry);
   }
 }

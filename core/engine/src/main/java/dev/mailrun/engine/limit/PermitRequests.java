@@ -66,8 +66,7 @@ public final class PermitRequests {
   public static boolean returnsPermit(CommitTask commit) {
     return (commit.hasPermitRequest() && !StepLimits.usesPermit(commit))
         || commit.getEntriesList().stream()
-            .map(entry -> entry.getStep().getFailure().getType())
-            .anyMatch(StepFailures.WITHDRAWAL_TYPE::equals);
+            .anyMatch(entry -> StepFailures.isWithdrawal(entry.getStep()));
   }
 
   /** A cancelled step does not start, and so needs no permit. */

@@ -1,5 +1,9 @@
 package dev.mailrun.sdk.internal.foreign;
 
+import dev.mailrun.sdk.workflow.ChildRequest;
+import dev.mailrun.sdk.workflow.ChildRun;
+import java.util.List;
+
 /** Further operations of the {@code WorkflowContext} that a worker passes to a handler. */
 public interface ForeignContext {
   /**
@@ -16,4 +20,13 @@ public interface ForeignContext {
 
   /** Returns whether the handler replays or unwinds, so that its log must be silent. */
   boolean isLogMuted();
+
+  /** Throws what {@code startChildren} would throw for an invalid request, and starts nothing. */
+  void checkChildren(List<ChildRequest> requests);
+
+  /**
+   * Waits as {@code awaitResults} does, but decodes no result, because the host does that. Throws
+   * for the first child that has no result, or whose decoding error the handler has already got.
+   */
+  void awaitCompletions(List<? extends ChildRun<?>> children);
 }

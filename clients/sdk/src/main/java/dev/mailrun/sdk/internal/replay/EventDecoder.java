@@ -98,6 +98,11 @@ final class EventDecoder implements ScopedState {
     return replayOrDecode(new Call(source.sequence(), KEY_TYPE_MARKER_NAME), source, type, true);
   }
 
+  /** Throws the error that an earlier {@link #decodeChildResult} has thrown, if there is one. */
+  void repeatChildError(Source source) {
+    throwEarlierError(new Call(source.sequence(), KEY_TYPE_MARKER_NAME));
+  }
+
   /** Call it directly after the entry that has received the event. */
   Source createSource(MailboxEvent event, TypeToken<?> keyType) {
     Payload payload = copyCodecMark(event, event.getPayload());
@@ -173,11 +178,15 @@ final class EventDecoder implements ScopedState {
             });
   }
 
-  private <T> T replayOrDecode(Call call, Source source, TypeToken<T> type, boolean allowsNull) {
+  private void throwEarlierError(Call call) {
     RecordedError recordedError = recordedErrors.isEmpty() ? null : recordedErrors.get(call);
     if (recordedError != null) {
       throw raiseError(call, recordedError.failure());
     }
+  }
+
+  private <T> T replayOrDecode(Call call, Source source, TypeToken<T> type, boolean allowsNull) {
+    throwEarlierError(call);
     if (!gate.isHandlerActive()) {
       return decodeInStep(source, type, allowsNull);
     }

@@ -199,6 +199,16 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
   }
 
   @Override
+  public void checkChildren(List<ChildRequest> requests) {
+    messenger.checkChildren(requests);
+  }
+
+  @Override
+  public void awaitCompletions(List<? extends ChildRun<?>> children) {
+    messenger.awaitCompletions(children);
+  }
+
+  @Override
   public <T> long send(String runId, EventKey<T> key, T payload) {
     Names.requireValid("runId", runId);
     return messenger.send(runId, key, payload);

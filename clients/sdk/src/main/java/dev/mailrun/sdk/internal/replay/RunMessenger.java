@@ -108,6 +108,12 @@ final class RunMessenger implements ScopedState {
     return children;
   }
 
+  void checkChildren(List<ChildRequest> requests) {
+    for (ChildRequest request : requests) {
+      var unused = encodeStart(request);
+    }
+  }
+
   private StartChildEntry encodeStart(ChildRequest request) {
     Object input = request.input();
     return StartChildEntry.newBuilder()
@@ -144,11 +150,26 @@ final class RunMessenger implements ScopedState {
     return HistoryEntry.newBuilder().setStartChild(batch).build();
   }
 
+  <R> List<R> awaitResults(List<? extends ChildRun<? extends R>> children) {
+    awaitOutcomes(children);
+    List<R> results = new ArrayList<>(children.size());
+    children.forEach(child -> results.add(child.awaitResult()));
+    return results;
+  }
+
+  /** It must not consume a decoding marker, which belongs to a later call for the result. */
+  void awaitCompletions(List<? extends ChildRun<?>> children) {
+    awaitOutcomes(children);
+    for (ChildRun<?> child : children) {
+      decoder.repeatChildError(((Child<?>) child).awaitResultSource());
+    }
+  }
+
   /**
    * A wait records its names, so each names at most twice as many children as the last one read.
    * The history then stays linear in the number of children, however slowly they close.
    */
-  <R> List<R> awaitResults(List<? extends ChildRun<? extends R>> children) {
+  private void awaitOutcomes(List<? extends ChildRun<?>> children) {
     Map<String, Child<?>> pendingByName = new LinkedHashMap<>();
     for (ChildRun<?> run : children) {
       if (run instanceof Child<?> child && !child.claimOutcome()) {
@@ -166,9 +187,6 @@ final class RunMessenger implements ScopedState {
       }
       nameCount = Math.min(2 * events.size(), Limits.MAX_NAME_COUNT);
     }
-    List<R> results = new ArrayList<>(children.size());
-    children.forEach(child -> results.add(child.awaitResult()));
-    return results;
   }
 
   boolean hasOutcomeKeys() {

@@ -6,6 +6,7 @@ import static dev.mailrun.protocol.StepFailures.INTERRUPTION_TYPE;
 import static dev.mailrun.protocol.StepFailures.WITHDRAWAL_TYPE;
 import static dev.mailrun.protocol.StepFailures.countsAsAttempt;
 
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.KeyContext;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.workflow.RetryAfterException;
@@ -83,12 +84,11 @@ record StepBranch(
     if (willRetry && cause instanceof RetryAfterException retry) {
       entry.setRetryAfterMs(Millis.roundUp(retry.delay()));
     }
-    return entry
-        .setFailure(
-            willRetry && attempt > 1
-                ? Failures.summarize(cause)
-                : Failures.captureWithStackTrace(cause))
-        .build();
+    Failure failure =
+        willRetry && attempt > 1
+            ? Failures.summarize(cause)
+            : Failures.captureWithStackTrace(cause);
+    return entry.setFailure(failure.toBuilder().setCountsAsAttempt(true)).build();
   }
 
   StepEntry createCancellation(String message) {

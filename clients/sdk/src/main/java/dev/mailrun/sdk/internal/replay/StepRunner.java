@@ -239,7 +239,7 @@ record StepRunner(
     }
     AttemptExecutor.Round round = execute(branches.getFirst().step(), attempts);
     for (StepEntry entry : round.entries()) {
-      outcomes[entry.getBranchIndex()] = entry;
+      outcomes[entry.getBranchIndex()] = omitUnsupportedFlag(entry);
     }
     if (signals.isAborted()) {
       throw gate.releaseTask();
@@ -255,6 +255,15 @@ record StepRunner(
       cursor.append(HistoryEntry.newBuilder().setStep(outcome).build());
     }
     return round.error();
+  }
+
+  private StepEntry omitUnsupportedFlag(StepEntry entry) {
+    return entry.hasFailure()
+            && gate.getTask().getStateMachineVersion() < StepFailures.FIRST_FLAG_VERSION
+        ? entry.toBuilder()
+            .setFailure(entry.getFailure().toBuilder().clearCountsAsAttempt())
+            .build()
+        : entry;
   }
 
   private AttemptExecutor.Round execute(Step<?> firstStep, List<StepAttempt> attempts) {

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepFailedException;
@@ -247,6 +248,41 @@ final class StepReplayTest {
     assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_FAILED);
     assertThat(harness.describe().getFailure().getType()).endsWith("UnprintableException");
     assertThat(callCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Cancelled", "WorkerShutdown", "StepCrash", "StepNotStarted", "StepReset"})
+  void exceptionWithTheNameOfAWorkersOutcomeCountsAsAnAttempt(String type) {
+    List<Integer> attempts = new CopyOnWriteArrayList<>();
+    harness.run(
+        (context, unused) ->
+            context.step(
+                "charge",
+                Integer.class,
+                step -> {
+                  attempts.add(step.attempt());
+                  if (attempts.size() == 1) {
+                    throw new NamedException(type);
+                  }
+                  return step.attempt();
+                }));
+    harness.advanceTime(Duration.ofSeconds(1));
+    assertThat(attempts).containsExactly(1, 2);
+  }
+
+  @SuppressWarnings("serial") // It is never serialized.
+  private static final class NamedException extends RuntimeException implements ForeignFailure {
+    private final String type;
+
+    NamedException(String type) {
+      this.type = type;
+    }
+
+    @Override
+    public Details getDetails() {
+      return new Details(type, "", "", false);
+    }
   }
 
   @Test
