@@ -609,6 +609,29 @@ final class ConsoleTest {
   }
 
   @Test
+  void aRefusalDoesNotSettleAnUnansweredSend() throws Exception {
+    http.startRun("unanswered", "idle", "{}");
+    signIn("#/run?id=unanswered");
+    browser.clickLabel("main", "Send event");
+    browser.executeScript(
+        """
+        const original = window.fetch;
+        window.fetch = async (request) => {
+          if (request.method === 'GET') {
+            return original(request);
+          }
+          window.fetch = original;
+          throw new TypeError('The reply is lost');
+        };""");
+    browser.typeText("dialog [name=eventName]", "mailrun:child:reserved", Keys.ENTER);
+    browser.waitForText("dialog .alert", "may or may not have taken effect");
+
+    browser.clickLabel("dialog", "Send");
+
+    browser.waitForText("dialog .alert", "An earlier attempt may have taken effect");
+  }
+
+  @Test
   void aRefusedSendIsNotCalledUnconfirmed() throws Exception {
     http.startRun("refused", "idle", "{}");
     signIn("#/run?id=refused");

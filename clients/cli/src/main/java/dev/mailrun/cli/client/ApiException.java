@@ -33,6 +33,16 @@ public final class ApiException extends CommandException {
     return getExitCode() != ExitCode.FAILED;
   }
 
+  /** Returns this problem as the last answer to a request whose earlier attempt is in doubt. */
+  ApiException toUnknownOutcome() {
+    return getExitCode() == ExitCode.OUTCOME_UNKNOWN
+        ? this
+        : new ApiException(
+            OUTCOME_UNKNOWN,
+            "An earlier attempt may have taken effect. Last answer: "
+                + problem.path("detail").asText());
+  }
+
   JsonNode getProblem() {
     return problem;
   }

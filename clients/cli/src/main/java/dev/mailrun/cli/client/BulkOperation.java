@@ -3,10 +3,13 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.cli.common.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -135,17 +138,21 @@ final class BulkOperation {
     }
   }
 
-  /** Repeats the runs whose result is retryable. */
+  /** Repeats the runs whose result is retryable. No refusal settles an attempt in doubt. */
   private void applyBatch(ApiRequest request, List<JsonNode> batch)
       throws IOException, InterruptedException {
     List<JsonNode> remaining = batch;
+    Set<JsonNode> runsInDoubt = new HashSet<>();
     for (int attempt = 1; ; attempt++) {
       boolean isLast = attempt == MAX_ATTEMPT_COUNT;
       try {
-        remaining = attemptBatch(request, remaining, isLast);
+        remaining = attemptBatch(request, remaining, runsInDoubt, isLast);
       } catch (ApiException e) {
+        if (e.getExitCode() == ExitCode.OUTCOME_UNKNOWN) {
+          runsInDoubt.addAll(remaining);
+        }
         if (!e.isRetryable() || isLast) {
-          throw e;
+          throw remaining.stream().anyMatch(runsInDoubt::contains) ? e.toUnknownOutcome() : e;
         }
       }
       if (remaining.isEmpty()) {
@@ -155,7 +162,8 @@ final class BulkOperation {
     }
   }
 
-  private List<JsonNode> attemptBatch(ApiRequest request, List<JsonNode> runs, boolean isLast)
+  private List<JsonNode> attemptBatch(
+      ApiRequest request, List<JsonNode> runs, Set<JsonNode> runsInDoubt, boolean isLast)
       throws IOException, InterruptedException {
     ObjectNode body = ApiClient.createObject();
     ArrayNode items = body.putArray("runs");
@@ -164,11 +172,21 @@ final class BulkOperation {
     List<JsonNode> remaining = new ArrayList<>();
     for (int index = 0; index < runs.size(); index++) {
       JsonNode result = results.required(index);
-      if (!isLast && result.has("code") && new ApiException(result).isRetryable()) {
-        remaining.add(runs.get(index));
-      } else {
-        summary.addResult(runs.get(index).path("runId").asText(), result);
+      JsonNode run = runs.get(index);
+      if (result.has("code") && !BulkSummary.isSkipped(result)) {
+        var problem = new ApiException(result);
+        if (problem.getExitCode() == ExitCode.OUTCOME_UNKNOWN) {
+          runsInDoubt.add(run);
+        }
+        if (problem.isRetryable() && !isLast) {
+          remaining.add(run);
+          continue;
+        }
+        if (runsInDoubt.contains(run)) {
+          result = problem.toUnknownOutcome().getProblem();
+        }
       }
+      summary.addResult(run.path("runId").asText(), result);
     }
     return remaining;
   }

@@ -41,14 +41,18 @@ final class BulkSummary {
 
   /** Counts an element of the results of a batch. A success with a detail is only partial. */
   synchronized void addResult(String runId, JsonNode result) {
-    if (SKIPPED_CODES.contains(result.path("code").asText())
-        || result.path("outcome").asText().equals("unchanged")) {
+    if (isSkipped(result)) {
       skippedCount++;
     } else if (result.has("detail")) {
       addRefusal(runId, result);
     } else if (++runCount <= MAX_EXAMPLE_COUNT) {
       exampleRunIds.add(runId);
     }
+  }
+
+  static boolean isSkipped(JsonNode result) {
+    return SKIPPED_CODES.contains(result.path("code").asText())
+        || result.path("outcome").asText().equals("unchanged");
   }
 
   private void addRefusal(String runId, JsonNode result) {

@@ -103,7 +103,7 @@ public final class ClusterCommand {
               .put("partitionCount", partitionCount)
               .put("forRestore", forRestore);
       ApiRequest request = ApiRequest.of("POST", "v1", "cluster", "init").withJson(body);
-      return Polling.retryCall(
+      return Polling.retryChange(
           wait == null ? Duration.ZERO : wait, POLL_INTERVAL, () -> client.call(request));
     }
   }

@@ -1,7 +1,9 @@
 package dev.mailrun.cli.client;
 
+import dev.mailrun.cli.common.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
@@ -26,6 +28,27 @@ public final class Polling {
   public static <T> T retryCall(Duration timeout, Duration interval, Attempt<T> call)
       throws IOException, InterruptedException {
     return repeat(timeout, interval, call, _ -> true);
+  }
+
+  /** Like {@link #retryCall} for a change. No refusal settles an attempt in doubt. */
+  static <T> T retryChange(Duration timeout, Duration interval, Attempt<T> change)
+      throws IOException, InterruptedException {
+    var isInDoubt = new AtomicBoolean();
+    try {
+      return retryCall(
+          timeout,
+          interval,
+          () -> {
+            try {
+              return change.run();
+            } catch (ApiException e) {
+              isInDoubt.compareAndSet(false, e.getExitCode() == ExitCode.OUTCOME_UNKNOWN);
+              throw e;
+            }
+          });
+    } catch (ApiException e) {
+      throw isInDoubt.get() ? e.toUnknownOutcome() : e;
+    }
   }
 
   private static <T> T repeat(

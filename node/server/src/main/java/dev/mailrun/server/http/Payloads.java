@@ -81,7 +81,7 @@ final class Payloads {
       }
     }
     json.writeNull();
-    if (!payload.getData().isEmpty()) {
+    if (!payload.getData().isEmpty() || !hasJsonType(payload)) {
       json.writeBinaryField(field + "Base64", payload.getData().toByteArray());
       json.writeStringField(field + "ContentType", getContentType(payload));
     }

@@ -211,6 +211,13 @@ class RunRoutesTest {
   }
 
   @Test
+  void anEmptyBinaryResultDiffersFromNull() throws Exception {
+    scriptResult(createPayload("", "application/octet-stream"));
+    assertThat(harness.request("GET /v1/runs/r", "").json().path("resultBase64").textValue())
+        .isEmpty();
+  }
+
+  @Test
   void aResultThatIsNotJsonCannotAlterTheDocument() throws Exception {
     String bytes = "1, \"status\": \"failed\"";
     scriptResult(createPayload(bytes, ""));

@@ -1,6 +1,6 @@
 // The buttons and dialogs that change a run or a dead letter.
 
-import {encodeHeaderValue, postJson, requestJson} from './api.js';
+import {describeDoubt, encodeHeaderValue, postJson, requestJson} from './api.js';
 import {createDeadLetterDetail} from './dead-letter-detail.js';
 import {createCheckbox, createInput, openDialog} from './dialog.js';
 import {createButton, createElement, createField, createName} from './dom.js';
@@ -214,6 +214,7 @@ function openSendDialog(run, reload) {
         }).catch((error) => {
           if (error.isRefusal && earlierAttempt) {
             sessionStorage.setItem(storageKey, earlierAttempt);
+            error.message = describeDoubt(error.message);
           } else if (error.isRefusal) {
             sessionStorage.removeItem(storageKey);
           }

@@ -11,8 +11,18 @@ export class RequestError extends Error {
     this.status = status;
     this.code = code;
     this.isRetryable = isRetryableStatus(status);
-    this.isRefusal = typeof code === 'string' && !DOUBTFUL_CODES.includes(code);
+    this.isRefusal = isRefusalCode(code);
   }
+}
+
+/** Returns whether `code` proves that its own request has changed nothing. */
+export function isRefusalCode(code) {
+  return typeof code === 'string' && !DOUBTFUL_CODES.includes(code);
+}
+
+/** Returns the text for a refusal that follows an attempt in doubt, which it does not settle. */
+export function describeDoubt(refusalText) {
+  return `An earlier attempt may have taken effect. Last answer: ${refusalText}`;
 }
 
 export function isRetryableStatus(status) {

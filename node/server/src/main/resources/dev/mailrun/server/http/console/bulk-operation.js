@@ -1,6 +1,6 @@
 // Lists the runs of a search and sends them in paced batches, without any user interface.
 
-import {isRetryableStatus, postJson, requestJson} from './api.js';
+import {describeDoubt, isRefusalCode, isRetryableStatus, postJson, requestJson} from './api.js';
 
 /** A browser opens six connections to a host. Each shard alternates a page and its batch. */
 const SHARD_COUNT = 4;
@@ -54,21 +54,36 @@ export async function visitRuns({queries, rate = Infinity, signal}, handlePage) 
  */
 export async function applyBatch({path, runs, createBody, signal}, handleResult) {
   let remaining = runs;
+  const runsInDoubt = new Set();
   for (let attempt = 1; remaining.length > 0; attempt++) {
     const body = {runs: remaining.map((run) => ({runId: run.runId, ...createBody(run)}))};
-    const {results} = await retryRequest(
-      () => postJson(['v1', 'run-batches', ...path.split('/')], body),
-      signal,
-    );
+    const sendBatch = () =>
+      postJson(['v1', 'run-batches', ...path.split('/')], body).catch((error) => {
+        if (!error.isRefusal) {
+          remaining.forEach((run) => runsInDoubt.add(run));
+        } else if (remaining.some((run) => runsInDoubt.has(run))) {
+          error.message = describeDoubt(error.message);
+        }
+        throw error;
+      });
+    const {results} = await retryRequest(sendBatch, signal);
     const isRepeated =
       results.some(({status}) => isRetryableStatus(status)) && (await backOff(attempt, signal));
     const sent = remaining;
     remaining = [];
-    results.forEach((result, index) =>
-      isRepeated && isRetryableStatus(result.status)
-        ? remaining.push(sent[index])
-        : handleResult(sent[index], result),
-    );
+    results.forEach((result, index) => {
+      const run = sent[index];
+      if (isRefusalCode(result.code) && runsInDoubt.has(run)) {
+        result.detail = describeDoubt(result.detail);
+      } else if (result.code != null && !isRefusalCode(result.code)) {
+        runsInDoubt.add(run);
+      }
+      if (isRepeated && isRetryableStatus(result.status)) {
+        remaining.push(run);
+      } else {
+        handleResult(run, result);
+      }
+    });
   }
 }
 
