@@ -10,8 +10,10 @@ from pathlib import Path
 
 import pytest
 from conformance import send_request, wait_for_match
+from worker_support import TIMEOUT, Handler, Runner, dispatching_workflow, handlers_by_run_id
 
 import mailrun
+from mailrun import Client, Worker
 
 os.environ["PYTHONPATH"] = str(Path(mailrun.__file__).parent.parent)
 
@@ -38,3 +40,20 @@ def client(cluster: None) -> Iterator[mailrun.Client]:
 def run_id() -> str:
     """It has characters that a URL must escape."""
     return f"ä/b ?+%#{uuid.uuid4()}"
+
+
+@pytest.fixture(scope="module")
+def worker(cluster: None) -> Iterator[Worker]:
+    with Worker([dispatching_workflow]) as worker:
+        assert worker.await_attached(TIMEOUT)
+        yield worker
+
+
+@pytest.fixture
+def start_run(worker: Worker, client: Client, run_id: str) -> Runner:
+    def start_handler(handler: Handler) -> str:
+        handlers_by_run_id[run_id] = handler
+        assert client.start(run_id, dispatching_workflow.name, labels={"test": run_id}).is_new
+        return run_id
+
+    return start_handler

@@ -1,15 +1,20 @@
+import threading
+from collections import OrderedDict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from enum import Enum
+from functools import cached_property
+from http import HTTPStatus
 from typing import Any, Literal, NewType
-from uuid import UUID
+from uuid import UUID, uuid4
 from zoneinfo import ZoneInfo
 
 import pytest
 
 from mailrun import EventKey, PayloadDecodeError, PayloadEncodeError
-from mailrun._codec import Codec, get_codec
+from mailrun._codec import Codec, encode_untyped, get_codec
 from mailrun._times import to_epoch_millis, to_millis
 
 OrderId = NewType("OrderId", str)
@@ -176,3 +181,119 @@ def test_times_round_up_and_need_a_zone() -> None:
     assert [to_millis(seconds) for seconds in (0, 0.0001, 0.007, 2)] == [0, 1, 7, 2000]
     with pytest.raises(ValueError, match="time zone"):
         to_epoch_millis(datetime.fromisoformat("2030-01-01T00:00"))
+
+
+@dataclass
+class Paid:
+    id: str
+    cents: int
+    currency: Literal["EUR"] = "EUR"
+
+
+@dataclass
+class Voided:
+    id: str
+
+
+@dataclass
+class Envelope:
+    content: Voided
+
+
+@dataclass
+class PaidEnvelope:
+    content: Paid
+
+
+@pytest.mark.parametrize(
+    ("value_type", "text", "path"),
+    [
+        (Paid | Voided, '{"id": "p", "cents": "950"}', "/cents"),
+        (Paid | Voided | None, '{"id": "p", "cents": null, "channel": "app"}', "/cents"),
+        (Paid | Voided, '{"id": "p", "cents": 950, "currency": "USD"}', "/cents"),
+        (list[Paid] | list[Voided], '[{"id": "p", "cents": 9.5}]', "/0/cents"),
+        (Envelope | PaidEnvelope, '{"content": {"id": "p", "cents": 9.5}}', "/content/cents"),
+    ],
+)
+def test_malformed_member_is_not_read_as_another(value_type: object, text: str, path: str) -> None:
+    with pytest.raises(PayloadDecodeError, match=f"field {path}: it belongs to"):
+        get_codec(value_type).decode(text, is_strict=False)
+
+
+def test_union_ignores_a_field_of_no_member() -> None:
+    text = '{"id": "p", "channel": "app"}'
+    assert get_codec(Paid | Voided).decode(text, is_strict=False) == Voided("p")
+
+
+@dataclass
+class Account:
+    id: str
+    is_paid = False
+
+    def __post_init__(self) -> None:
+        self.lock = threading.Lock()
+        self.label = self.id.upper()
+
+    @cached_property
+    def token(self) -> UUID:
+        return uuid4()
+
+
+def test_attribute_that_is_no_field_is_not_lost() -> None:
+    account = Account("a")
+    assert account.token
+    assert get_codec(Account).encode(account) == '{"id":"a"}'
+    account.is_paid = True
+    with pytest.raises(PayloadEncodeError, match="'is_paid' of Account would be lost"):
+        get_codec(Account).encode(account)
+
+
+@pytest.mark.parametrize(
+    ("value_type", "value"),
+    [
+        (dict, {"price": Decimal("57.50")}),
+        (dict, {"price": Decimal(58)}),
+        (float, Decimal("57.5")),
+        (int | Decimal, Decimal(58)),
+        (Decimal | float, 57.5),
+        (list, [HTTPStatus.OK]),
+        (int | HTTPStatus, HTTPStatus.OK),
+    ],
+)
+def test_equal_value_of_another_type_is_refused(value_type: object, value: object) -> None:
+    with pytest.raises(PayloadEncodeError, match="decodes as another"):
+        get_codec(value_type).encode(value)
+    assert get_codec(value_type).encode(value, is_lenient=True)
+
+
+@pytest.mark.parametrize(
+    ("value_type", "value", "text"),
+    [
+        (float, 3, "3"),
+        (Decimal, 3, "3"),
+        (list[int], [HTTPStatus.OK], "[200]"),
+        (dict, OrderedDict(a=1), '{"a":1}'),
+    ],
+)
+def test_declared_conversion_is_permitted(value_type: object, value: object, text: str) -> None:
+    assert get_codec(value_type).encode(value) == text
+
+
+def test_dataclass_that_no_reader_can_declare_is_sent() -> None:
+    @dataclass
+    class Report:
+        rows: Sequence[object]
+
+    assert encode_untyped(Report([1])) == '{"rows":[1]}'
+    with pytest.raises(PayloadEncodeError, match="field /rows/0/number"):
+        encode_untyped(Report([Doubling(1)]))
+
+
+def test_fields_with_one_json_name_are_refused() -> None:
+    @dataclass
+    class Price:
+        cents: int
+        amount: int = field(metadata={"json": "cents"})
+
+    with pytest.raises(TypeError, match="same JSON name"):
+        EventKey("x", Price)

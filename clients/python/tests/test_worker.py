@@ -7,7 +7,6 @@ import signal
 import subprocess
 import sys
 import threading
-from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -17,14 +16,18 @@ from typing import Any
 
 import pytest
 from conformance import find_child_pids, read_process_status, send_request, wait_for_match
+from worker_support import (
+    SIGNAL,
+    TIMEOUT,
+    Handler,
+    Runner,
+    await_state,
+    dispatching_workflow,
+    start_script,
+)
 
 import mailrun
 from mailrun import Client, EventKey, Loop, StepContext, StepOptions, Worker, WorkflowContext
-
-TIMEOUT = 90
-Handler = Callable[[WorkflowContext], object]
-Runner = Callable[[Handler], str]
-handlers_by_run_id: dict[str, Handler] = {}
 
 
 @dataclass(frozen=True)
@@ -33,35 +36,6 @@ class Quote:
 
 
 QUOTE = EventKey("quote/ä", Quote)
-SIGNAL = EventKey("signal", None)
-
-
-@mailrun.workflow(f"python-test-{os.getpid()}", discard_unread=[SIGNAL])
-def dispatching_workflow(context: WorkflowContext, _: None) -> object:
-    return handlers_by_run_id[context.run_id](context)
-
-
-@pytest.fixture(scope="module")
-def worker(cluster: None) -> Iterator[Worker]:
-    with Worker([dispatching_workflow]) as worker:
-        assert worker.await_attached(TIMEOUT)
-        yield worker
-
-
-@pytest.fixture
-def start_run(worker: Worker, client: Client, run_id: str) -> Runner:
-    def start_handler(handler: Handler) -> str:
-        handlers_by_run_id[run_id] = handler
-        assert client.start(run_id, dispatching_workflow.name, labels={"test": run_id}).is_new
-        return run_id
-
-    return start_handler
-
-
-def await_state(client: Client, run_id: str, **pattern: object) -> None:
-    wait_for_match(
-        pattern, lambda: vars(client.describe(run_id)) | {"started_at": 0, "closed_at": 0}
-    )
 
 
 def test_requests_keys_and_search(client: Client, start_run: Runner) -> None:
@@ -283,12 +257,6 @@ def test_failure_of_the_library_is_not_recorded(
 
     monkeypatch.setattr("mailrun._session.format_failure", fail_once)
     assert client.await_result(start_run(catch_errors), int, timeout=TIMEOUT) == 1
-
-
-def start_script(tmp_path: Path, source: str) -> subprocess.Popen[str]:
-    (tmp_path / "host.py").write_text(source)
-    command = [sys.executable, str(tmp_path / "host.py"), tmp_path.name + str(os.getpid())]
-    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
 
 def test_sidecar_exits_although_a_forked_child_has_its_pipe(cluster: None, tmp_path: Path) -> None:

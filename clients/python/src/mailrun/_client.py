@@ -10,7 +10,7 @@ from datetime import datetime
 from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, Unpack, overload
 from urllib.parse import quote
 
-from mailrun._codec import get_codec
+from mailrun._codec import encode_untyped, get_codec
 from mailrun._credentials import StrPath, resolve_access_token, resolve_ca_file, split_list
 from mailrun._decoding import convert_untyped
 from mailrun._encoding import encode_json
@@ -149,8 +149,11 @@ class Client:
         """Starts a run unless `run_id` exists."""
         if isinstance(workflow_input, bytes):
             raise PayloadEncodeError("workflow_input must be a JSON value, but is bytes")
-        start = {"workflow": workflow, "input": workflow_input, "labels": dict(labels or {})}
-        body = _check_size(encode_json(start).encode(), 2 * _MAX_PAYLOAD_BYTES)
+        start = (
+            f'{{"workflow":{encode_json(workflow)},"input":{encode_untyped(workflow_input)},'
+            f'"labels":{encode_json(dict(labels or {}))}}}'
+        )
+        body = _check_size(start.encode(), 2 * _MAX_PAYLOAD_BYTES)
         answer = self._execute(Request("PUT", _format_run_path(run_id), body=body))
         return StartResult(answer["outcome"] == "started", answer.get("conflict", False))
 

@@ -4,12 +4,12 @@ import base64
 import dataclasses
 import functools
 import json
-from collections.abc import Callable
-from datetime import datetime
+from collections.abc import Callable, Iterable
 from decimal import Decimal
 from typing import Any, NoReturn
 
-from mailrun._decoding import create_decoder
+from mailrun._comparison import compare_values
+from mailrun._decoding import Rules, UnknownFields, create_decoder
 from mailrun._encoding import FieldError, encode_json
 from mailrun._errors import PayloadDecodeError, PayloadEncodeError
 
@@ -20,14 +20,18 @@ BINARY_CONTENT_TYPE = "application/octet-stream"
 
 
 class Codec:
-    """The type `bytes` takes a payload as it is, and the type `None` ignores it."""
+    """The type `bytes` takes a payload as it is, and the type `None` ignores it.
+
+    `is_lenient` selects the rules of release 0.4.0, under which some values changed. They serve
+    only the replay of what that release has recorded.
+    """
 
     def __init__(self, value_type: Any) -> None:
         self._type = None if value_type is type(None) else value_type
         self._type_name = value_type.__name__ if type(value_type) is type else str(value_type)
         self._decoder = create_decoder(value_type, {})
 
-    def encode(self, value: object) -> Payload:
+    def encode(self, value: object, is_lenient: bool = False) -> Payload:
         """Raises `PayloadEncodeError` unless the payload decodes to `value`."""
         if self._type is None:
             return "null"
@@ -35,7 +39,8 @@ class Codec:
         try:
             if self._type is bytes and not isinstance(value, bytes):
                 raise FieldError(f"it is {type(value).__name__}")
-            _compare_values(value, self.decode(payload, is_strict=True))
+            copy = self.decode(payload, is_strict=True, is_lenient=is_lenient)
+            compare_values(value, copy, self._type, is_lenient)
         except FieldError as error:
             reason = error.describe_error()
         except PayloadDecodeError as error:
@@ -44,8 +49,8 @@ class Codec:
             return payload
         raise PayloadEncodeError(f"The value cannot be recorded as {self._type_name}. {reason}")
 
-    def decode(self, payload: Payload, *, is_strict: bool) -> Any:
-        """With `is_strict`, as for an input or a step's result, an unknown field is an error."""
+    def decode(self, payload: Payload, *, is_strict: bool, is_lenient: bool = False) -> Any:
+        """With `is_strict`, as for an input or a step's result, an unknown field must be null."""
         if self._type is None:
             return None
         data = payload if isinstance(payload, str) else base64.b64decode(payload["base64"])
@@ -56,16 +61,9 @@ class Codec:
             node = _PARSER.decode(text) if text else None
         except (ValueError, ArithmeticError, RecursionError) as error:
             self._raise_error(f"it is not valid JSON: {error}")
-        return self.convert(node, is_strict=is_strict)
-
-    def convert(self, node: Any, *, is_strict: bool) -> Any:
-        """Converts JSON that was parsed with `parse_float=Decimal`."""
-        if self._type is None:
-            return None
-        if self._type is bytes:
-            return encode_json(node).encode()
+        unknown_fields = UnknownFields.IGNORE_IF_NULL if is_strict else UnknownFields.IGNORE
         try:
-            return self._decoder(node, is_strict)
+            return self._decoder(node, Rules(unknown_fields, is_lenient))
         except FieldError as error:
             self._raise_error(error.describe_error())
         except (ValueError, RecursionError) as error:
@@ -80,11 +78,53 @@ get_codec: Callable[[Any], Codec] = functools.lru_cache(maxsize=1024)(Codec)
 """Raises `TypeError` for an unsupported type."""
 
 
-def encode_untyped(value: object) -> Payload:
-    """Encodes a value whose reader selects the type."""
+def encode_untyped(value: object, is_lenient: bool = False) -> Payload:
+    """Encodes a value whose reader selects the type, which may be the value's own dataclass."""
+    payload = encode_status(value, is_lenient)
+    if not is_lenient:
+        try:
+            _check_dataclasses(value)
+        except FieldError as error:
+            message = f"Cannot encode {type(value).__name__}: {error.describe_error()}"
+            raise PayloadEncodeError(message) from None
+    return payload
+
+
+def encode_status(value: object, is_lenient: bool = False) -> Payload:
+    """Encodes a value that is read without a type."""
     if isinstance(value, bytes):
         return {"base64": base64.b64encode(value).decode(), "contentType": BINARY_CONTENT_TYPE}
-    return encode_json(value)
+    text = encode_json(value)
+    if not is_lenient:
+        try:
+            # The keys 1 and "1" have one JSON name.
+            _PARSER.decode(text)
+        except ValueError as error:
+            raise PayloadEncodeError(f"Cannot encode {type(value).__name__}: {error}") from None
+    return text
+
+
+def _check_dataclasses(value: Any) -> None:
+    """Raises `FieldError` if a dataclass in `value` decodes as its class to another value."""
+    members: Iterable[tuple[str | int, object]] = ()
+    if isinstance(value, list | tuple):
+        members = enumerate(value)
+    elif isinstance(value, dict):
+        members = value.items()
+    elif dataclasses.is_dataclass(value):
+        try:
+            copy = get_codec(type(value)).decode(encode_json(value), is_strict=True)
+        except (TypeError, PayloadDecodeError):
+            # A reader of this class gets an error, but one of another type may be intended.
+            members = [(f.name, getattr(value, f.name)) for f in dataclasses.fields(value)]
+        else:
+            compare_values(value, copy, type(value), is_lenient=False)
+    for segment, member in members:
+        try:
+            _check_dataclasses(member)
+        except FieldError as error:
+            error.prepend_path(segment)
+            raise
 
 
 def _create_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
@@ -101,32 +141,3 @@ def _reject_constant(name: str) -> NoReturn:
 _PARSER = json.JSONDecoder(
     parse_float=Decimal, parse_constant=_reject_constant, object_pairs_hook=_create_object
 )
-
-
-def _compare_values(expected: Any, actual: Any) -> None:
-    """Compares dataclasses by all their fields, because `==` may omit some."""
-    members: list[tuple[str | int, Any, Any]] = []
-    if type(expected) is type(actual) and dataclasses.is_dataclass(expected):
-        names = [field.name for field in dataclasses.fields(expected)]
-        members = [(name, getattr(expected, name), getattr(actual, name)) for name in names]
-    elif (
-        isinstance(actual, dict) and isinstance(expected, dict) and actual.keys() == expected.keys()
-    ):
-        members = [(key, expected[key], actual[key]) for key in actual]
-    elif (
-        type(actual) in (list, tuple)
-        and isinstance(expected, type(actual))
-        and len(expected) == len(actual)
-    ):
-        members = [(index, expected[index], item) for index, item in enumerate(actual)]
-    elif type(actual) is datetime and isinstance(expected, datetime):
-        # Across zones, `==` is false for each time in an hour that a zone repeats or skips.
-        _compare_values(expected.isoformat(), actual.isoformat())
-    elif expected != actual:
-        raise FieldError(f"{type(expected).__name__} decodes as another {type(actual).__name__}")
-    for segment, expected_member, actual_member in members:
-        try:
-            _compare_values(expected_member, actual_member)
-        except FieldError as error:
-            error.prepend_path(segment)
-            raise

@@ -1,15 +1,15 @@
 """The recorded operations of a run. Each is one call of the sidecar's protocol."""
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
 from typing import Any, Generic, Literal, NoReturn, TypeVar, overload
 from uuid import UUID
 
-from mailrun._codec import Codec, encode_untyped, get_codec
-from mailrun._errors import PayloadDecodeError, Suspension, TerminalError
+from mailrun._codec import Codec, Payload, encode_status, encode_untyped, get_codec
+from mailrun._errors import Suspension, TerminalError
 from mailrun._event_key import EventKey
 from mailrun._execution import Execution, checking_value, get_result, require_evaluated
 from mailrun._outcomes import Message
@@ -18,6 +18,9 @@ from mailrun._times import Duration, from_epoch_millis, to_epoch_millis, to_mill
 
 T = TypeVar("T")
 S = TypeVar("S")
+
+# The sidecar holds several copies of a frame, so each has about the size of one payload.
+_CHILD_BATCH_LENGTH = 1 << 20
 
 
 class Received(Generic[T]):
@@ -41,7 +44,7 @@ class Received(Generic[T]):
 
     def reply(self, value: object) -> None:
         """Answers the sender, with the handler's next wait, step or result."""
-        payload = self._execution.encode_or_park("the reply", value)
+        payload = self._execution.encode_or_park("the reply", value, encode_untyped)
         self._execution.call("reply", event=self._index, value=payload)
 
     def matches(self, key: EventKey[Any]) -> bool:
@@ -115,9 +118,12 @@ class _ReplayLogger(logging.LoggerAdapter[logging.Logger]):
         self._execution = execution
 
     def isEnabledFor(self, level: int) -> bool:  # noqa: N802
-        return self.logger.isEnabledFor(level) and not (
-            self._execution.is_in_handler() and self._execution.call("isLogMuted")
-        )
+        return self.logger.isEnabledFor(level) and not self._execution.is_replaying()
+
+    def process(
+        self, msg: object, kwargs: MutableMapping[str, Any]
+    ) -> tuple[object, MutableMapping[str, Any]]:
+        return msg, {**kwargs, "extra": {**(self.extra or {}), **(kwargs.get("extra") or {})}}
 
 
 class WorkflowContext:
@@ -263,10 +269,10 @@ class WorkflowContext:
             with checking_value(subject):
                 if not isinstance(outcome, Loop):
                     raise TypeError("The body must return Loop.next(state) or Loop.exit(state)")
-                payload = codec.encode(outcome.state)
+                payload = self._execution.encode_value(outcome.state, codec.encode)
             return {"type": "return", "value": payload, "last": outcome.is_last}
 
-        initial_payload = self._execution.encode_or_park(subject, initial_state, codec)
+        initial_payload = self._execution.encode_or_park(subject, initial_state, codec.encode)
         call = {"type": "loop", "name": name, "state": initial_payload}
         last_payload = self._execution.call_with_body(call, run_iteration)
         state: S = self._execution.decode_or_park(subject, last_payload, codec)
@@ -280,7 +286,8 @@ class WorkflowContext:
             value = body()
             with checking_value(subject):
                 require_evaluated(value)
-                return {"type": "return", "value": codec.encode(value)}
+                payload = self._execution.encode_value(value, codec.encode)
+            return {"type": "return", "value": payload}
 
         payload = self._execution.call_with_body({"type": "scope", "name": name}, run_body)
         result: T = self._execution.decode_or_park(subject, payload, codec)
@@ -322,45 +329,53 @@ class WorkflowContext:
             {
                 "runId": request.run_id,
                 "workflow": request.workflow,
-                "input": encode_untyped(request.input),
+                "input": self._execution.encode_or_raise(
+                    f"the input of child {request.run_id!r}", request.input, encode_untyped
+                ),
                 "labels": dict(request.labels),
                 "parentClosePolicy": request.parent_close_policy,
             }
             for request in requests
         ]
-        answer = self._execution.request_answer({"type": "startChildren", "children": children})
-        is_partial = answer.get("kind") == "childStart"
-        started: list[ChildRun[Any]] = [
-            ChildRun(self._execution, child, result_type)
-            for child in (answer["children"] if is_partial else get_result(answer))
-        ]
-        if is_partial:
-            raise ChildStartError(answer["message"], started, answer["codes"])
+        batches = _split_children(children)
+        for batch in batches[1:]:
+            # An invalid request starts no child.
+            self._call("checkChildren", children=batch)
+        started: list[ChildRun[Any]] = []
+        codes_by_run_id: dict[str, str] = {}
+        messages = []
+        for batch in batches:
+            answer = self._execution.request_answer({"type": "startChildren", "children": batch})
+            is_partial = answer.get("kind") == "childStart"
+            started += [
+                ChildRun(self._execution, child, result_type)
+                for child in (answer["children"] if is_partial else get_result(answer))
+            ]
+            if is_partial:
+                codes_by_run_id |= answer["codes"]
+                messages.append(answer["message"])
+        if messages:
+            raise ChildStartError("; ".join(messages), started, codes_by_run_id)
         return started
 
     def await_results(self, children: Sequence[ChildRun[T]]) -> list[T]:
-        """Waits until all have closed. Raises `ChildFailedError` for the first without a result."""
-        payloads = self._call("awaitResults", children=[child._reference for child in children])
-        results = []
-        for child, payload in zip(children, payloads, strict=True):
-            try:
-                results.append(child.outcome_key._codec.decode(payload, is_strict=False))
-            except PayloadDecodeError:
-                # This call fails too, and has the sidecar record the error.
-                results.append(child.await_result())
-        return results
+        """Waits until all have closed. Raises `ChildFailedError` for the first without a result.
+
+        If each has one, raises `PayloadDecodeError` for the first that does not fit its type.
+        """
+        self._call("awaitChildren", children=[child._reference for child in children])
+        return [child.await_result() for child in children]
 
     def send(self, run_id: str, key: EventKey[T], payload: T) -> int:
         """Sends an event exactly once, and returns its sequence, or raises `SendRefusedError`."""
-        return int(
-            self._call("send", runId=run_id, name=key.name, payload=key._codec.encode(payload))
-        )
+        encoded = self._encode_event(key, payload)
+        return int(self._call("send", runId=run_id, name=key.name, payload=encoded))
 
     def send_to_key(
         self, key: str, event: EventKey[T], payload: T, *, buffer: bool = False
     ) -> None:
         """Sends to the holder or subscribers of `key`. With `buffer`, an unused key queues it."""
-        encoded = event._codec.encode(payload)
+        encoded = self._encode_event(event, payload)
         self._call("sendToKey", key=key, name=event.name, payload=encoded, buffer=buffer)
 
     def claim_key(self, key: str) -> None:
@@ -377,7 +392,7 @@ class WorkflowContext:
     def continue_as_new(self, workflow_input: object) -> NoReturn:
         """Restarts the handler with an empty history. Unread events and reference IDs are kept."""
         payload = self._execution.encode_or_park(
-            "the input of continue_as_new", workflow_input, self._input_codec
+            "the input of continue_as_new", workflow_input, self._input_codec.encode
         )
         self._call("continueAsNew", input=payload)
         raise Suspension
@@ -404,7 +419,7 @@ class WorkflowContext:
 
     def set_status_value(self, value: object) -> None:
         """Publishes `value` to readers of the run, with the next wait, step or result."""
-        payload = self._execution.encode_or_park("the status value", value)
+        payload = self._execution.encode_or_park("the status value", value, encode_status)
         self._call("setStatusValue", value=payload)
 
     def set_label(self, name: str, value: str) -> None:
@@ -414,10 +429,29 @@ class WorkflowContext:
     def remove_label(self, name: str) -> None:
         self._call("removeLabel", name=name)
 
+    def _encode_event(self, key: EventKey[T], payload: T) -> Payload:
+        subject = f"the payload of event {key.name!r}"
+        return self._execution.encode_or_raise(subject, payload, key._codec.encode)
+
     def _await_events(self, keys: Sequence[EventKey[Any]], options: Message) -> list[Received[Any]]:
         codecs = {key.name: key._codec for key in keys}
         events = self._call("wait", keys=[key._reference for key in keys], **options)
         return [Received(self._execution, event, codecs[event["name"]]) for event in events]
+
+
+def _split_children(children: list[Message]) -> list[list[Message]]:
+    batches: list[list[Message]] = [[]]
+    run_ids, batch_length = set(), 0
+    for child in children:
+        if child["runId"] in run_ids:
+            raise ValueError(f'requests contains run ID "{child["runId"]}" twice')
+        run_ids.add(child["runId"])
+        if batch_length >= _CHILD_BATCH_LENGTH:
+            batches.append([])
+            batch_length = 0
+        batches[-1].append(child)
+        batch_length += len(str(child))
+    return batches
 
 
 def _format_timeout(

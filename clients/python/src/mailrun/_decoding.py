@@ -3,20 +3,38 @@
 import base64
 import dataclasses
 import math
+import re
 import types
 import typing
 from collections.abc import Callable
 from datetime import date, datetime
 from decimal import Decimal
-from enum import Enum
-from typing import Any, Literal, NewType
+from enum import Enum, auto
+from typing import Any, Literal, NamedTuple, NewType
 from uuid import UUID
 
-from mailrun._encoding import FieldError, get_json_name
+from mailrun._encoding import FieldError, get_field_types, get_json_name
+from mailrun._unions import require_no_dropped_field
 
-Decoder = Callable[[Any, bool], Any]
-"""Takes JSON whose fractions are `Decimal`s, and whether an unknown field is an error."""
 
+class UnknownFields(Enum):
+    REFUSE = auto()
+    IGNORE_IF_NULL = auto()
+    IGNORE = auto()
+
+
+class Rules(NamedTuple):
+    unknown_fields: UnknownFields
+    is_lenient: bool
+    """Whether to accept what release 0.4.0 accepted, although that changes the value."""
+
+
+Decoder = Callable[[Any, Rules], Any]
+"""Takes JSON whose fractions are `Decimal`s."""
+
+# `fromisoformat` also drops nanoseconds, completes a date, and takes "12:00.5" for 12:00:00.5.
+_SECONDS = r"\d\d(:?\d\d(:?\d\d([.,]\d{1,6}0*)?)?)?"
+_EXACT_DATETIME = re.compile(rf"[\dW-]{{7,10}}[Tt ]{_SECONDS}(Z| ?[+-]{_SECONDS})?")
 _JSON_TYPE_NAMES = {
     type(None): "null",
     bool: "a boolean",
@@ -44,7 +62,9 @@ def create_decoder(value_type: Any, dataclass_decoders: dict[type, Decoder]) -> 
         json_type = type(None) if origin is None else origin
         return lambda node, _: _require_type(node, json_type)
     if origin is float:
-        return lambda node, _: _decode_float(node)
+        return _decode_float
+    if origin is datetime:
+        return _decode_datetime
     if origin is Decimal:
         return lambda node, _: Decimal(_require_type(node, Decimal, int))
     if origin in _STRING_PARSERS:
@@ -91,11 +111,19 @@ def _require_type(node: Any, *json_types: type) -> Any:
     return node
 
 
-def _decode_float(node: Any) -> float:
+def _decode_float(node: Any, rules: Rules) -> float:
     number = float(Decimal(_require_type(node, Decimal, int)))
-    if not math.isfinite(number) or (type(node) is int and number != node):
+    must_be_exact = type(node) is int or (number == 0 and not rules.is_lenient)
+    if not math.isfinite(number) or (must_be_exact and Decimal.from_float(number) != node):
         raise FieldError("a float cannot hold the number")
     return number
+
+
+def _decode_datetime(node: Any, rules: Rules) -> object:
+    value = _parse_string(node, datetime)
+    if not rules.is_lenient and not _EXACT_DATETIME.fullmatch(node):
+        raise FieldError("a datetime must have a date and a time, with at most microseconds")
+    return value
 
 
 def _parse_string(node: Any, value_type: type) -> object:
@@ -105,9 +133,9 @@ def _parse_string(node: Any, value_type: type) -> object:
         raise FieldError(f"the string is not a valid {value_type.__name__}") from None
 
 
-def _decode_member(decoder: Decoder, segment: str | int, node: Any, is_strict: bool) -> Any:
+def _decode_member(decoder: Decoder, segment: str | int, node: Any, rules: Rules) -> Any:
     try:
-        return decoder(node, is_strict)
+        return decoder(node, rules)
     except FieldError as error:
         error.prepend_path(segment)
         raise
@@ -116,7 +144,7 @@ def _decode_member(decoder: Decoder, segment: str | int, node: Any, is_strict: b
 def _create_choice_decoder(choices: tuple[Any, ...]) -> Decoder:
     values = [choice.value if isinstance(choice, Enum) else choice for choice in choices]
 
-    def decode_choice(node: Any, _: bool) -> Any:
+    def decode_choice(node: Any, _: Rules) -> Any:
         actual = convert_untyped(node)
         for choice, value in zip(choices, values, strict=True):
             if type(actual) is type(value) and actual == value:
@@ -127,18 +155,18 @@ def _create_choice_decoder(choices: tuple[Any, ...]) -> Decoder:
 
 
 def _create_sequence_decoder(sequence_type: type, element: Decoder) -> Decoder:
-    def decode_sequence(node: Any, is_strict: bool) -> Any:
+    def decode_sequence(node: Any, rules: Rules) -> Any:
         items = enumerate(_require_type(node, list))
-        return sequence_type([_decode_member(element, i, item, is_strict) for i, item in items])
+        return sequence_type([_decode_member(element, i, item, rules) for i, item in items])
 
     return decode_sequence
 
 
 def _create_tuple_decoder(members: list[Decoder]) -> Decoder:
-    def decode_tuple(node: Any, is_strict: bool) -> Any:
+    def decode_tuple(node: Any, rules: Rules) -> Any:
         if len(_require_type(node, list)) != len(members):
             raise FieldError(f"expected {len(members)} elements, but got {len(node)}")
-        return tuple(_decode_member(m, i, node[i], is_strict) for i, m in enumerate(members))
+        return tuple(_decode_member(m, i, node[i], rules) for i, m in enumerate(members))
 
     return decode_tuple
 
@@ -154,31 +182,36 @@ def _create_dict_decoder(key_type: Any, member: Decoder) -> Decoder:
             raise FieldError("a key is not an integer")
         return int(name)
 
-    return lambda node, is_strict: {
-        decode_key(name): _decode_member(member, name, item, is_strict)
+    return lambda node, rules: {
+        decode_key(name): _decode_member(member, name, item, rules)
         for name, item in _require_type(node, dict).items()
     }
 
 
 def _create_union_decoder(member_types: tuple[Any, ...], members: list[Decoder]) -> Decoder:
     is_optional = type(None) in member_types
-    others = [m for t, m in zip(member_types, members, strict=True) if t is not type(None)]
+    others = {i: member for i, member in enumerate(members) if member_types[i] is not type(None)}
 
-    def find_values(node: Any, is_strict: bool) -> list[Any]:
-        values = []
-        for member in others:
+    def find_values(node: Any, rules: Rules) -> dict[int, Any]:
+        values_by_index = {}
+        for index, member in others.items():
             try:
-                values.append(member(node, is_strict))
+                values_by_index[index] = member(node, rules)
             except FieldError:
                 continue
-        return values
+        return values_by_index
 
-    def decode_union(node: Any, is_strict: bool) -> Any:
+    def decode_union(node: Any, rules: Rules) -> Any:
         if node is None and is_optional:
             return None
         if len(others) == 1:
-            return others[0](node, is_strict)
-        values = find_values(node, True) or ([] if is_strict else find_values(node, False))
+            return next(iter(others.values()))(node, rules)
+        values_by_index = find_values(node, rules._replace(unknown_fields=UnknownFields.REFUSE))
+        if not values_by_index and rules.unknown_fields is not UnknownFields.REFUSE:
+            values_by_index = find_values(node, rules)
+            if len(values_by_index) == 1 and not rules.is_lenient:
+                require_no_dropped_field(node, member_types[min(values_by_index)], member_types)
+        values = list(values_by_index.values())
         if not values:
             raise FieldError("the value fits no member of the union")
         if any(value != values[0] for value in values):
@@ -197,17 +230,22 @@ def _is_optional(value_type: Any) -> bool:
 
 
 def _create_class_decoder(cls: Any, dataclass_decoders: dict[type, Decoder]) -> Decoder:
+    hints = get_field_types(cls)
     fields = {get_json_name(field): field for field in dataclasses.fields(cls)}
+    if len(fields) < len(hints):
+        raise TypeError(f"two fields of {cls.__name__} have the same JSON name")
     members: dict[str, Decoder] = {}
 
-    def decode_dataclass(node: Any, is_strict: bool) -> Any:
+    def decode_dataclass(node: Any, rules: Rules) -> Any:
         _require_type(node, dict)
-        if is_strict and not node.keys() <= fields.keys():
-            raise FieldError(f"{cls.__name__} has no field {min(node.keys() - fields.keys())!r}")
+        if rules.unknown_fields is not UnknownFields.IGNORE:
+            for name in sorted(node.keys() - fields.keys()):
+                if node[name] is not None or rules.unknown_fields is UnknownFields.REFUSE:
+                    raise FieldError(f"{cls.__name__} has no field {name!r}")
         values = {}
         for name, field in fields.items():
             if name in node:
-                values[field] = _decode_member(members[name], name, node[name], is_strict)
+                values[field] = _decode_member(members[name], name, node[name], rules)
             elif field.init and field.default is field.default_factory is dataclasses.MISSING:
                 if not _is_optional(hints[field.name]):
                     error = FieldError("it is missing")
@@ -226,10 +264,6 @@ def _create_class_decoder(cls: Any, dataclass_decoders: dict[type, Decoder]) -> 
         return instance
 
     dataclass_decoders[cls] = decode_dataclass
-    try:
-        hints = typing.get_type_hints(cls)
-    except NameError as error:
-        raise TypeError(f"an annotation of {cls.__name__} cannot be resolved: {error}") from None
     for name, field in fields.items():
         members[name] = create_decoder(hints[field.name], dataclass_decoders)
     return decode_dataclass

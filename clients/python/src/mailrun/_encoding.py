@@ -2,7 +2,9 @@
 
 import base64
 import dataclasses
+import functools
 import math
+import typing
 from datetime import date
 from decimal import Decimal
 from enum import Enum
@@ -31,6 +33,16 @@ def get_json_name(field: dataclasses.Field[Any]) -> str:
     return str(field.metadata.get("json", field.name))
 
 
+@functools.lru_cache(maxsize=1024)
+def get_field_types(cls: Any) -> dict[str, Any]:
+    """Returns the annotations of a dataclass's fields by name, or raises `TypeError`."""
+    try:
+        hints = typing.get_type_hints(cls)
+    except NameError as error:
+        raise TypeError(f"an annotation of {cls.__name__} cannot be resolved: {error}") from None
+    return {field.name: hints[field.name] for field in dataclasses.fields(cls)}
+
+
 def encode_json(value: object) -> str:
     """Returns compact JSON, or raises `PayloadEncodeError`."""
     try:
@@ -39,6 +51,9 @@ def encode_json(value: object) -> str:
         reason = error.describe_error()
     except RecursionError:
         reason = "it contains itself, or is nested too deeply"
+    except ValueError as error:
+        # An integer has more digits than `sys.get_int_max_str_digits()`.
+        reason = str(error)
     raise PayloadEncodeError(f"Cannot encode {type(value).__name__}: {reason}")
 
 

@@ -1,5 +1,7 @@
 """One call of a handler from the top: its calls to the sidecar, and the functions that they run."""
 
+import contextvars
+import decimal
 import inspect
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -7,13 +9,16 @@ from contextlib import contextmanager
 from typing import Any, NoReturn, TypeVar
 
 from mailrun import _errors
-from mailrun._codec import Codec, Payload, encode_untyped, get_codec
-from mailrun._errors import PayloadDecodeError, Suspension
+from mailrun._codec import Codec, Payload, get_codec
+from mailrun._errors import PayloadDecodeError, PayloadEncodeError, Suspension
 from mailrun._outcomes import IncompatibleValueError, Message, format_failure
 from mailrun._session import Channel, Function
 from mailrun._steps import Step, StepContext, format_options
 
 T = TypeVar("T")
+
+Encoder = Callable[[Any, bool], Payload]
+"""Takes a value, and `is_lenient`."""
 
 
 class _ThreadState(threading.local):
@@ -39,13 +44,16 @@ class Execution:
     def __init__(self, channel: Channel, run_id: str) -> None:
         self._channel = channel
         self._run_id = run_id
+        # The channels of the running attempts. Their threads and any others take turns on them.
+        self._step_channels: list[Channel] = []
+        self._step_channels_lock = threading.Lock()
 
-    @contextmanager
-    def bind_thread(self, step_channel: Channel | None) -> Iterator[None]:
+    def call_bound(self, step_channel: Channel | None, function: Callable[[], T]) -> T:
+        """Calls a handler or step. `contextlib` would assign to a frozen exception, and fail."""
         outer_state = _thread_state.execution, _thread_state.step_channel
         _thread_state.execution, _thread_state.step_channel = self, step_channel
         try:
-            yield
+            return function()
         finally:
             _thread_state.execution, _thread_state.step_channel = outer_state
 
@@ -60,25 +68,52 @@ class Execution:
     def call(self, call_type: str, **arguments: object) -> Any:
         return get_result(self.request_answer({"type": call_type, **arguments}))
 
+    def apply_rules(self, convert: Callable[[bool], T]) -> T:
+        """Calls `convert(is_lenient)`, leniently only where an earlier execution has passed."""
+        try:
+            return convert(False)
+        except (PayloadEncodeError, PayloadDecodeError):
+            if not self.is_replaying():
+                raise
+        return convert(True)
+
+    def is_replaying(self) -> bool:
+        """It is also true while the handler unwinds."""
+        return self.is_in_handler() and bool(self.call("isLogMuted"))
+
     def read_payload(self, reference: Message, codec: Codec) -> Any:
         """Decodes an event or a child's result. The sidecar records a failure for every replay."""
-        if _thread_state.execution is not self:
-            raise RuntimeError("a payload can be read only on the thread of a handler or its step")
-        channel = _thread_state.step_channel or self._channel
         call = {"type": "readPayload", **reference}
-        payload = get_result(channel.execute_call(call))
+        payload = get_result(self._request_payload(call))
         try:
-            return codec.decode(payload, is_strict=False)
+            return self.apply_rules(
+                lambda is_lenient: codec.decode(payload, is_strict=False, is_lenient=is_lenient)
+            )
         except PayloadDecodeError as error:
             call["rejection"] = str(error)[:2000]
-        raise create_error(channel.execute_call(call))
+        raise create_error(self._request_payload(call))
 
-    def encode_or_park(self, subject: str, value: object, codec: Codec | None = None) -> Payload:
-        encode = codec.encode if codec else encode_untyped
-        return self._convert_or_park(subject, lambda: encode(value))
+    def encode_value(self, value: object, encode: Encoder) -> Payload:
+        return self.apply_rules(lambda is_lenient: encode(value, is_lenient))
+
+    def encode_or_park(self, subject: str, value: object, encode: Encoder) -> Payload:
+        return self._convert_or_park(subject, lambda: self.encode_value(value, encode))
+
+    def encode_or_raise(self, subject: str, value: object, encode: Encoder) -> Payload:
+        """Raises `PayloadEncodeError` if every replay will too, and otherwise parks the run."""
+        try:
+            return encode(value, False)
+        except PayloadEncodeError:
+            encode(value, True)
+        return self.encode_or_park(subject, value, encode)
 
     def decode_or_park(self, subject: str, payload: Payload, codec: Codec) -> Any:
-        return self._convert_or_park(subject, lambda: codec.decode(payload, is_strict=True))
+        return self._convert_or_park(subject, lambda: self.decode_recorded(payload, codec))
+
+    def decode_recorded(self, payload: Payload, codec: Codec) -> Any:
+        return self.apply_rules(
+            lambda is_lenient: codec.decode(payload, is_strict=True, is_lenient=is_lenient)
+        )
 
     def run_steps(self, steps: Sequence[Step[Any]]) -> list[Any]:
         codecs = [get_codec(step.result_type) for step in steps]
@@ -88,7 +123,9 @@ class Execution:
                 {"name": step.name, "function": function_id, **format_options(step.options)}
                 for step, function_id in zip(steps, function_ids, strict=True)
             ]
-            payloads = self.call("runSteps", steps=requests)
+            payloads = self.call("runSteps", steps=requests, paged=True)
+        while len(payloads) < len(steps):
+            payloads += self.call("readStepResults")
         return [
             self.decode_or_park(f"the recorded result of step {step.name!r}", payload, codec)
             for step, payload, codec in zip(steps, payloads, codecs, strict=True)
@@ -112,9 +149,33 @@ class Execution:
             raise body_error
         return get_result(answer)
 
+    def _request_payload(self, call: Message) -> Message:
+        if self.is_in_handler():
+            return self._channel.execute_call(call)
+        with self._step_channels_lock:
+            if _thread_state.execution is self and _thread_state.step_channel is not None:
+                return _thread_state.step_channel.execute_call(call)
+            if self._step_channels:
+                # A thread that a step has started, as with `asyncio.to_thread`.
+                return self._step_channels[-1].execute_call(call)
+        raise RuntimeError("a payload can be read only by its handler, or during one of its steps")
+
     def _create_step_function(self, step: Step[Any], codec: Codec) -> Function:
+        """Each attempt gets its own copy of the handler's context variables, on any thread."""
+        variables, decimal_context = contextvars.copy_context(), decimal.getcontext().copy()
+
         def run_step(channel: Channel, invocation: Message) -> Message:
+            with self._step_channels_lock:
+                self._step_channels.append(channel)
+            try:
+                return variables.copy().run(run_attempt, channel, invocation)
+            finally:
+                with self._step_channels_lock:
+                    self._step_channels.remove(channel)
+
+        def run_attempt(channel: Channel, invocation: Message) -> Message:
             assert channel.signals is not None
+            decimal.setcontext(decimal_context.copy())
             context = StepContext(
                 self._run_id,
                 step.name,
@@ -123,8 +184,7 @@ class Execution:
                 invocation["headers"],
                 channel.signals,
             )
-            with self.bind_thread(channel):
-                result = step.function(context)
+            result = self.call_bound(channel, lambda: step.function(context))
             with checking_value(f"the result of step {step.name!r}"):
                 require_evaluated(result)
                 return {"type": "return", "value": codec.encode(result)}

@@ -14,15 +14,18 @@ from typing import IO, cast
 
 from mailrun._errors import SidecarError, Suspension, TerminalError
 from mailrun._outcomes import IncompatibleValueError, Message, format_failure
+from mailrun._shutdown import is_process_exiting
 from mailrun._threads import ThreadPool
 
 LOGGER = logging.getLogger("mailrun")
 
 _MAX_SENT_FRAME_BYTES = 64 << 20
+# Each running attempt can have a frame in the sidecar. Quoting at most doubles a value of 1 MiB.
+_MAX_STEP_FRAME_BYTES = 3 << 20
 # The first four bytes of any printable text exceed it.
 _MAX_RECEIVED_FRAME_BYTES = (1 << 29) - 1
 _MAX_CALLS_AFTER_CLOSE = 10_000
-_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, ensure_ascii=False)
 
 Function = Callable[["Channel", Message], Message]
 """A handler, body or step. It takes its invocation, and returns its `return` message."""
@@ -83,16 +86,20 @@ class Channel:
         try:
             outcome = self.session.find_function(invocation)(self, invocation)
         except BaseException as error:
+            if is_process_exiting() and not issubclass(type(error), Suspension):
+                # The functions of `atexit` may have closed what the application's code needs.
+                self.session.abandon_sidecar("A function failed while the process exits")
             outcome = format_failure(error)
+        is_step = invocation["type"] == "step"
         try:
-            self._send_message(outcome)
+            self._send_message(outcome, _MAX_STEP_FRAME_BYTES if is_step else _MAX_SENT_FRAME_BYTES)
         except FrameTooLargeError as error:
             error_type = IncompatibleValueError if invocation["type"] == "body" else TerminalError
             self._send_message(format_failure(error_type(str(error))))
 
-    def _send_message(self, message: Message) -> None:
+    def _send_message(self, message: Message, max_bytes: int = _MAX_SENT_FRAME_BYTES) -> None:
         message["channel"] = self._id
-        self.session.write_message(message)
+        self.session.write_message(message, max_bytes)
 
 
 class Session:
@@ -121,9 +128,10 @@ class Session:
         self._functions: dict[int, Function] = {}
         self._function_ids = itertools.count()
 
-    def write_message(self, message: Message) -> None:
-        frame = _ENCODER.encode(message).encode()
-        if len(frame) > _MAX_SENT_FRAME_BYTES:
+    def write_message(self, message: Message, max_bytes: int = _MAX_SENT_FRAME_BYTES) -> None:
+        # An unpaired surrogate becomes an escape sequence of JSON.
+        frame = _ENCODER.encode(message).encode(errors="backslashreplace")
+        if len(frame) > max_bytes:
             raise FrameTooLargeError(f"the values have {len(frame)} bytes; one may have 1 MiB")
         # Each channel has at most one frame here. The thread that has the lock writes them all,
         # because threads that queue for it would each need the interpreter's lock again.
@@ -188,11 +196,11 @@ class Session:
             raise Suspension
         return function
 
-    def abandon_sidecar(self) -> None:
+    def abandon_sidecar(self, reason: str = "Cannot answer the sidecar") -> None:
         """Handles a failure of this library, so that no run records it. The worker restarts."""
         self.is_closed = True
         self.process.kill()
-        LOGGER.exception("Cannot answer the sidecar")
+        LOGGER.exception(reason)
 
     def close(self) -> None:
         """Ends the sidecar and unwinds the handlers. Only the reading thread may call it."""

@@ -1,7 +1,7 @@
 """The worker, which supervises its sidecar."""
 
+import contextlib
 import os
-import signal
 import threading
 import time
 from collections.abc import Iterable
@@ -12,11 +12,12 @@ from mailrun._credentials import StrPath, resolve_access_token, resolve_ca_file,
 from mailrun._errors import SidecarError
 from mailrun._outcomes import Message
 from mailrun._session import LOGGER, Channel, Session
+from mailrun._shutdown import interrupting_on_sigterm, is_process_exiting
 from mailrun._threads import ThreadPool
 from mailrun._times import Duration, to_millis, to_seconds
 from mailrun._workflow import WorkflowDefinition, run_handler
 
-_PROTOCOL_VERSION = 1
+_PROTOCOL_VERSION = 2
 _START_TIMEOUT_SECONDS = 120
 # After its shutdown timeout, a sidecar needs up to 4 s to record results and release its tasks.
 _EXIT_TIMEOUT_SECONDS = 10
@@ -107,14 +108,13 @@ class Worker:
 
     def run(self) -> None:
         """Works until SIGTERM or SIGINT, and then closes. Only the main thread may call it."""
-        previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
         try:
-            self.start()
-            self._closing.wait()
+            with interrupting_on_sigterm():
+                self.start()
+                self._closing.wait()
         except KeyboardInterrupt:
             LOGGER.info("The worker is closing")
         finally:
-            signal.signal(signal.SIGTERM, previous_handler)
             self.close()
 
     def close(self) -> None:
@@ -130,11 +130,13 @@ class Worker:
         # A stopped sidecar could also block the write.
         timer = threading.Timer(self._close_timeout_seconds, session.process.kill)
         timer.daemon = True
-        timer.start()
         try:
+            # Some versions of Python start no thread in a function of `atexit`.
+            with contextlib.suppress(RuntimeError):
+                timer.start()
             session.write_message({"type": "stop"})
             if self._supervisor is not None:
-                self._supervisor.join()
+                self._supervisor.join(self._close_timeout_seconds + _EXIT_TIMEOUT_SECONDS)
         finally:
             timer.cancel()
             session.process.kill()
@@ -180,7 +182,7 @@ class Worker:
                 if not self._closing.is_set():
                     LOGGER.exception("The sidecar has failed")
             session = None
-            if self._closing.is_set():
+            if self._closing.is_set() or is_process_exiting():
                 return
             if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
                 delay = _MIN_RESTART_DELAY_SECONDS

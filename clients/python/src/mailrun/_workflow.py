@@ -63,11 +63,14 @@ def workflow(
 
 def run_handler(definition: WorkflowDefinition, channel: Channel, invocation: Message) -> Message:
     input_codec = get_codec(definition.input_type)
-    with checking_value("the input"):
-        workflow_input = input_codec.decode(invocation["input"], is_strict=True)
     execution = Execution(channel, invocation["runId"])
-    with execution.bind_thread(None):
+
+    def call_handler() -> object:
+        with checking_value("the input"):
+            workflow_input = execution.decode_recorded(invocation["input"], input_codec)
         context = WorkflowContext(execution, invocation, input_codec)
-        result = definition.handler(context, workflow_input)
+        return definition.handler(context, workflow_input)
+
+    result = execution.call_bound(None, call_handler)
     with checking_value("the workflow result"):
         return {"type": "return", "value": encode_untyped(result)}

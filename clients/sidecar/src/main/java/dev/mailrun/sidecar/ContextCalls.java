@@ -4,11 +4,13 @@ import static dev.mailrun.sidecar.Message.JSON;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.IfUnclaimed;
 import dev.mailrun.sdk.internal.foreign.ForeignContext;
 import dev.mailrun.sdk.workflow.ChildRequest;
+import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.ParentClosePolicy;
 import dev.mailrun.sdk.workflow.Received;
@@ -18,13 +20,27 @@ import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sidecar.ReceivedValueCodec.ReceivedValue;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Maps each call of the protocol to the {@link WorkflowContext}. */
-record ContextCalls(WorkflowContext context, ReceivedValues received, HostFunctions functions) {
+/**
+ * Maps each call of the protocol to the {@link WorkflowContext}.
+ *
+ * @param unreadResults the results of the last steps that no page has held yet
+ */
+record ContextCalls(
+    WorkflowContext context,
+    ReceivedValues received,
+    HostFunctions functions,
+    Queue<EncodedValue> unreadResults) {
+  ContextCalls(WorkflowContext context, ReceivedValues received, HostFunctions functions) {
+    this(context, received, functions, new ArrayDeque<>());
+  }
+
   /** Invokes the functions that the host has numbered in a call. */
   interface HostFunctions {
     EncodedValue runStep(long functionId, StepContext step);
@@ -37,12 +53,16 @@ record ContextCalls(WorkflowContext context, ReceivedValues received, HostFuncti
       case "wait" -> received.addEvents(awaitEvents(call));
       case "closeMailbox" -> received.addEvents(context.closeMailbox());
       case "readPayload" -> received.readPayload(call);
-      case "runSteps" ->
-          formatValues(
-              context
-                  .<EncodedValue>parallel(
-                      call.getObjects("steps").stream().map(this::parseStep).toList())
-                  .stream());
+      case "runSteps" -> {
+        List<EncodedValue> results =
+            context.parallel(call.getObjects("steps").stream().map(this::parseStep).toList());
+        if (!call.getFlag("paged")) {
+          yield formatValues(results.stream());
+        }
+        unreadResults.addAll(results);
+        yield readResultPage();
+      }
+      case "readStepResults" -> readResultPage();
       case "loop" -> {
         long functionId = call.getLong("function");
         yield Message.formatValue(
@@ -61,17 +81,9 @@ record ContextCalls(WorkflowContext context, ReceivedValues received, HostFuncti
                 () -> functions.runBody(functionId, null).state()));
       }
       case "startChildren" ->
-          received.addChildren(
-              context.startChildren(
-                  call.getObjects("children").stream().map(ContextCalls::parseChild).toList(),
-                  ReceivedValue.class));
+          received.addChildren(context.startChildren(parseChildren(call), ReceivedValue.class));
       case "awaitResults" ->
-          formatValues(
-              context
-                  .<ReceivedValue>awaitResults(
-                      call.getObjects("children").stream().map(received::getChild).toList())
-                  .stream()
-                  .map(ReceivedValue::value));
+          formatValues(awaitChildren(call).stream().map(child -> child.awaitResult().value()));
       case "send" ->
           JSON.numberNode(
               context.send(call.getText("runId"), parseSentKey(call), call.getValue("payload")));
@@ -103,6 +115,10 @@ record ContextCalls(WorkflowContext context, ReceivedValues received, HostFuncti
       case "claimKey" -> context.claimKey(call.getText("key"));
       case "subscribe" -> context.subscribe(call.getText("key"));
       case "releaseKey" -> context.releaseKey(call.getText("key"));
+      case "checkChildren" -> ((ForeignContext) context).checkChildren(parseChildren(call));
+      case "awaitChildren" -> {
+        var _ = awaitChildren(call);
+      }
       case "cancelChild" -> received.getChild(call).cancel();
       case "continueAsNew" -> context.continueAsNew(call.getValue("input"));
       case "retireVersion" ->
@@ -118,6 +134,23 @@ record ContextCalls(WorkflowContext context, ReceivedValues received, HostFuncti
       // A handler that caught an exception here would take another branch on a newer sidecar.
       default -> throw new AssertionError("the call \"" + call.getType() + "\" is unknown");
     }
+  }
+
+  private List<ChildRun<ReceivedValue>> awaitChildren(Message call) {
+    List<ChildRun<ReceivedValue>> children =
+        call.getObjects("children").stream().map(received::getChild).toList();
+    ((ForeignContext) context).awaitCompletions(children);
+    return children;
+  }
+
+  private ArrayNode readResultPage() {
+    ArrayNode page = JSON.arrayNode();
+    for (long sizeBytes = 0; sizeBytes < Limits.PAGE_BYTES && !unreadResults.isEmpty(); ) {
+      EncodedValue result = unreadResults.remove();
+      sizeBytes += result.getBytes().length;
+      page.add(Message.formatValue(result));
+    }
+    return page;
   }
 
   private List<Received<ReceivedValue>> awaitEvents(Message call) {
@@ -188,6 +221,10 @@ record ContextCalls(WorkflowContext context, ReceivedValues received, HostFuncti
             ? step.getDuration("initialBackoffMs")
             : options.initialBackoff(),
         step.has("maxBackoffMs") ? step.getDuration("maxBackoffMs") : options.maxBackoff());
+  }
+
+  private static List<ChildRequest> parseChildren(Message call) {
+    return call.getObjects("children").stream().map(ContextCalls::parseChild).toList();
   }
 
   private static ChildRequest parseChild(Message child) {

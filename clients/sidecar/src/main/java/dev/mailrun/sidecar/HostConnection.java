@@ -64,8 +64,9 @@ final class HostConnection {
 
   void writeMessage(ObjectNode message) {
     try {
-      byte[] frame = MAPPER.writeValueAsBytes(message);
       synchronized (output) {
+        // While the host does not read, the waiting threads hold no copies of their values.
+        byte[] frame = MAPPER.writeValueAsBytes(message);
         output.writeInt(frame.length);
         output.write(frame);
         output.flush();

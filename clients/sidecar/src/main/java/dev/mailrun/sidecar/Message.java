@@ -2,11 +2,16 @@ package dev.mailrun.sidecar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.sdk.EncodedValue;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -26,14 +31,41 @@ record Message(JsonNode node) {
     return JSON.objectNode().put("type", type);
   }
 
-  /** Returns JSON in UTF-8 as a string, and any other value as an object with its bytes. */
+  /**
+   * Returns JSON in UTF-8 as a string, and any other value as an object with its bytes. The node
+   * copies {@code value} only while it is written.
+   */
   static JsonNode formatValue(EncodedValue value) {
-    ByteString bytes = ByteString.copyFrom(value.getBytes());
-    return value.getContentType().equals(EncodedValue.JSON_CONTENT_TYPE) && bytes.isValidUtf8()
-        ? JSON.textNode(bytes.toStringUtf8())
-        : JSON.objectNode()
-            .put("base64", value.getBytes())
-            .put("contentType", value.getContentType());
+    return JSON.pojoNode(new ValueWriter(value));
+  }
+
+  private static final class ValueWriter extends JsonSerializable.Base {
+    private final EncodedValue value;
+
+    ValueWriter(EncodedValue value) {
+      this.value = value;
+    }
+
+    @Override
+    public void serialize(JsonGenerator json, SerializerProvider provider) throws IOException {
+      byte[] bytes = value.getBytes();
+      if (value.getContentType().equals(EncodedValue.JSON_CONTENT_TYPE)
+          && UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8()) {
+        json.writeUTF8String(bytes, 0, bytes.length);
+      } else {
+        json.writeStartObject();
+        json.writeBinaryField("base64", bytes);
+        json.writeStringField("contentType", value.getContentType());
+        json.writeEndObject();
+      }
+    }
+
+    @Override
+    public void serializeWithType(
+        JsonGenerator json, SerializerProvider provider, TypeSerializer typeSerializer)
+        throws IOException {
+      serialize(json, provider);
+    }
   }
 
   static ObjectNode formatMap(Map<String, String> map) {

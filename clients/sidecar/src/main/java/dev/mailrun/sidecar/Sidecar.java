@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Sidecar {
   private static final Logger LOG = LoggerFactory.getLogger(Sidecar.class);
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
 
   @FunctionalInterface
   private interface Job {
@@ -82,9 +82,9 @@ public final class Sidecar {
       throw new IllegalArgumentException("the first message must be hello: " + hello.getType());
     }
     long version = hello.getLong("protocolVersion");
-    if (version != PROTOCOL_VERSION) {
+    if (version < 1 || version > PROTOCOL_VERSION) {
       throw new IllegalArgumentException(
-          "protocolVersion is %d, but this sidecar has %d; use the library of its release"
+          "protocolVersion is %d, but this sidecar has 1 to %d; use the library of its release"
               .formatted(version, PROTOCOL_VERSION));
     }
   }

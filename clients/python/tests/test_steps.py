@@ -1,0 +1,209 @@
+"""The exceptions, threads and processes of steps."""
+
+import asyncio
+import contextvars
+import decimal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from conformance import send_request
+from worker_support import TIMEOUT, Runner, start_script
+
+import mailrun
+from mailrun import Client, EventKey, Step, StepContext, StepOptions, TerminalError, WorkflowContext
+from mailrun._outcomes import format_failure
+
+
+@dataclass(frozen=True)
+class DeclinedError(TerminalError):
+    code: int
+
+
+@dataclass
+class ThrottledError(mailrun.RetryAfterError):
+    code: int
+
+
+class UnreadableError(Exception):
+    def __getattr__(self, name: str) -> object:
+        raise KeyError(name)
+
+    def __str__(self) -> str:
+        raise SystemExit
+
+
+def create_script_error(name: str) -> Exception:
+    return type(name, (Exception,), {"__module__": "__main__"})()
+
+
+@pytest.mark.parametrize(
+    ("error", "failure_type", "attempts"),
+    [
+        (DeclinedError(1), "test_steps.DeclinedError", [1]),
+        (ThrottledError(1), "test_steps.ThrottledError", [1, 2]),
+        (UnreadableError(), "test_steps.UnreadableError", [1, 2]),
+        (asyncio.CancelledError(), "asyncio.exceptions.CancelledError", [1, 2]),
+        (ExceptionGroup("", [ExceptionGroup("", [TerminalError()])]), "mailrun.TerminalError", [1]),
+        (ExceptionGroup("", [OSError(), TerminalError()]), "mailrun.TerminalError", [1]),
+        (ExceptionGroup("", [OSError("\ud800")]), "OSError", [1, 2]),
+        (create_script_error("Cancelled"), "Cancelled", [1, 2]),
+        (create_script_error("OutcomeUnknown"), "__main__.OutcomeUnknown", [1, 2]),
+    ],
+    ids=lambda value: value if type(value) is str else "",
+)
+def test_exception_ends_its_step(
+    client: Client, start_run: Runner, error: BaseException, failure_type: str, attempts: list[int]
+) -> None:
+    actual_attempts = []
+
+    def raise_error(step: StepContext) -> None:
+        actual_attempts.append(step.attempt)
+        if len(actual_attempts) <= len(attempts):
+            raise error
+
+    def catch_failure(context: WorkflowContext) -> str | None:
+        try:
+            options = StepOptions(max_attempts=2, initial_backoff=0.001)
+            return context.step("a", None, raise_error, options)
+        except mailrun.StepFailedError as failure:
+            return failure.failure_type
+
+    assert client.await_result(start_run(catch_failure), object, timeout=TIMEOUT) == failure_type
+    assert actual_attempts == attempts
+
+
+def test_frozen_exception_passes_a_scope_and_the_handler(client: Client, start_run: Runner) -> None:
+    def raise_error() -> None:
+        raise DeclinedError(1)
+
+    run_id = start_run(lambda context: context.scope("a", None, raise_error))
+    with pytest.raises(mailrun.RunFailedError, match="DeclinedError"):
+        client.await_result(run_id, None, timeout=TIMEOUT)
+
+
+def test_group_takes_its_longest_delay() -> None:
+    errors = [OSError(), mailrun.RetryAfterError(1), mailrun.RetryAfterError(2), ThrottledError(1)]
+    failure = format_failure(ExceptionGroup("", errors))
+    assert (failure["kind"], failure["delayMs"]) == ("retryAfter", 2000)
+
+
+def test_each_attempt_has_a_copy_of_the_context_variables(
+    client: Client, start_run: Runner
+) -> None:
+    tenant = contextvars.ContextVar("tenant", default="shared")
+
+    def read_and_change_variables(_: object) -> list[object]:
+        values = [tenant.get(), decimal.getcontext().prec]
+        tenant.set("changed")
+        decimal.getcontext().prec = 9
+        return values
+
+    def run_steps(context: WorkflowContext) -> list[object]:
+        tenant.set("eu")
+        decimal.getcontext().prec = 5
+        return [
+            context.step("a", list, read_and_change_variables),
+            context.step("b", list, read_and_change_variables, StepOptions(attempt_timeout=90)),
+            *context.parallel([Step("c", list, read_and_change_variables)] * 2),
+            read_and_change_variables(None),
+        ]
+
+    assert client.await_result(start_run(run_steps), list, timeout=TIMEOUT) == [["eu", 5]] * 5
+
+
+def test_thread_local_value_ends_with_its_execution(client: Client, start_run: Runner) -> None:
+    local, inherited_values = threading.local(), []
+
+    def set_value(context: WorkflowContext) -> None:
+        inherited_values.append(getattr(local, "tenant", None))
+        local.tenant = "eu"
+        for _ in range(2):
+            context.sleep(0.001)
+
+    client.await_result(start_run(set_value), None, timeout=TIMEOUT)
+    assert len(inherited_values) > 1
+    assert set(inherited_values) == {None}
+
+
+def test_threads_of_a_step_read_a_payload(client: Client, start_run: Runner) -> None:
+    number = EventKey("number", int)
+
+    def sum_on_threads(context: WorkflowContext) -> list[int]:
+        event = context.wait_for(number)
+
+        def read_payloads(_: StepContext) -> int:
+            with ThreadPoolExecutor(4) as executor:
+                return sum(executor.map(lambda _: event.payload(), range(20)))
+
+        step = Step("a", int, read_payloads, StepOptions(max_attempts=1))
+        return context.parallel([step]) + context.parallel([step] * 2)
+
+    run_id = start_run(sum_on_threads)
+    client.send(run_id, number, 2)
+    assert client.await_result(run_id, list, timeout=TIMEOUT) == [40] * 3
+
+
+def test_logger_keeps_extra_fields(
+    client: Client, start_run: Runner, caplog: pytest.LogCaptureFixture
+) -> None:
+    run_id = start_run(lambda context: context.logger.warning("a", extra={"customer": "c-17"}))
+    client.await_result(run_id, None, timeout=TIMEOUT)
+    assert [(record.run_id, record.customer) for record in caplog.records] == [(run_id, "c-17")]
+
+
+def test_sigterm_kills_a_forked_child(client: Client, tmp_path: Path) -> None:
+    source = """
+import multiprocessing, sys, time, mailrun
+def terminate_child(_):
+    child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(30,))
+    child.start()
+    child.terminate()
+    child.join()
+    return child.exitcode
+def handler(context, _):
+    return context.step("a", int, terminate_child)
+mailrun.Worker([mailrun.WorkflowDefinition(sys.argv[1], None, handler)]).run()
+"""
+    with start_script(tmp_path, source) as host:
+        try:
+            name = host.args[-1]
+            client.start(name, name)
+            assert client.await_result(name, int, timeout=TIMEOUT) == -15
+        finally:
+            host.terminate()
+    assert host.returncode == 0
+
+
+def test_exit_of_the_process_is_no_failure_of_a_step(client: Client, tmp_path: Path) -> None:
+    source = """
+import atexit, sys, threading, mailrun
+started, exiting = threading.Event(), threading.Event()
+def use_closed_pool(_):
+    started.set()
+    exiting.wait()
+    raise OSError("the pool is closed")
+def handler(context, _):
+    context.step("a", None, use_closed_pool, mailrun.StepOptions(max_attempts=1))
+worker = mailrun.Worker([mailrun.WorkflowDefinition(sys.argv[1], None, handler)]).start()
+atexit.register(worker.close)
+atexit.register(exiting.set)
+started.wait()
+"""
+    with start_script(tmp_path, source) as host:
+        name = host.args[-1]
+        client.start(name, name)
+        assert host.wait(TIMEOUT) == 0
+    run = send_request("GET", f"/v1/runs/{name}")
+    assert (run["status"], run["historyLength"]) == ("running", 0)
+
+
+def test_stopped_executor_uses_no_attempt(monkeypatch: pytest.MonkeyPatch) -> None:
+    error = TerminalError()
+    error.__cause__ = RuntimeError("cannot schedule new futures after interpreter shutdown")
+    assert format_failure(error)["kind"] == "terminal"
+    monkeypatch.setattr("mailrun._outcomes.is_interpreter_stopping", lambda: True)
+    assert format_failure(error)["kind"] == "fatal"
+    assert format_failure(RuntimeError())["kind"] == "exception"
