@@ -150,7 +150,7 @@ public final class Node {
             "The age of the oldest erasure whose bytes may still be on this node's disk",
             () -> scrubber == null ? 0 : scrubber.getPendingMillis() / 1e3);
     member.setLoadSource(new PartitionLoads(partitions));
-    dispatcher = new Dispatcher(environment.loop(), turns, context.metrics());
+    dispatcher = new Dispatcher(environment.loop(), turns, context.metrics(), context.limits());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     var admission = new AdmissionControl(context);
     admission.setPropagationSource(member.getMessenger()::getMaxPropagationNanos);

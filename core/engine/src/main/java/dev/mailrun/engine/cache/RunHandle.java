@@ -19,6 +19,7 @@ import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Task;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * store synchronously if the handle is not loaded.
  */
 public final class RunHandle {
+  /** The heap of the handle, its entry in the cache and its index entries. */
+  private static final int PINNED_OVERHEAD_BYTES = 512;
+
   private final RunCache cache;
   private final String runId;
   private final byte[] key;
@@ -55,6 +59,12 @@ public final class RunHandle {
 
   /** The items of the run's next purge, if the leader has read them before proposing it. */
   private @Nullable ItemPrefetch purgePrefetch;
+
+  /** The same for the commit of the run's task. */
+  private @Nullable ItemPrefetch commitPrefetch;
+
+  /** Includes {@link #estimateHeapBytes} for as long as it is set. */
+  private @Nullable AtomicLong sizeAccount;
 
   private @Nullable IndexEntries indexEntries;
 
@@ -108,10 +118,34 @@ public final class RunHandle {
       loaded = true;
       if (value != null && ArchiveRows.hasBody(value)) {
         archiveTime = ArchiveRows.getTime(value);
-        encoded = ArchiveRows.getBody(value);
+        setEncoded(ArchiveRows.getBody(value));
       } else {
-        encoded = value == null ? null : RecordCompression.decompressRecord(value);
+        setEncoded(value == null ? null : RecordCompression.decompressRecord(value));
       }
+    }
+  }
+
+  private void setEncoded(byte @Nullable [] record) {
+    int previousSize = getEncodedSize();
+    encoded = record;
+    if (sizeAccount != null) {
+      sizeAccount.addAndGet((long) getEncodedSize() - previousSize);
+    }
+  }
+
+  /** Returns the heap of this handle while it is pinned, without the decoded run. */
+  public int estimateHeapBytes() {
+    return PINNED_OVERHEAD_BYTES + 2 * key.length + getEncodedSize();
+  }
+
+  /** Moves {@link #estimateHeapBytes}, and its later changes, to {@code account}. */
+  public void setSizeAccount(@Nullable AtomicLong account) {
+    if (sizeAccount != null) {
+      sizeAccount.addAndGet(-estimateHeapBytes());
+    }
+    sizeAccount = account;
+    if (account != null) {
+      account.addAndGet(estimateHeapBytes());
     }
   }
 
@@ -126,7 +160,7 @@ public final class RunHandle {
     if (archiveTime != 0 && archiveTime <= cache.getRunHorizon()) {
       archiveTime = 0;
       run = null;
-      encoded = null;
+      setEncoded(null);
       encodingStale = false;
       indexEntries = null;
       hasDeletedRun = true;
@@ -273,7 +307,7 @@ public final class RunHandle {
     preparedTask = null;
     encodingStale = updatedRun != null;
     if (updatedRun == null) {
-      encoded = null;
+      setEncoded(null);
       hasDeletedRun = true;
     }
     indexEntries = cache.deriveIndexEntries(updatedRun);
@@ -315,7 +349,7 @@ public final class RunHandle {
   /** Encodes the changes of the decoded run, so that dropping it later takes no time. */
   public void updateEncoding() {
     if (run != null && encodingStale) {
-      encoded = run.encode();
+      setEncoded(run.encode());
       encodedHasExternalItems = run.hasExternalItems();
       encodingStale = false;
     }
@@ -338,8 +372,16 @@ public final class RunHandle {
     purgePrefetch = prefetch;
   }
 
+  /** Like {@link #setPurgePrefetch}, for a commit. */
+  public void setCommitPrefetch(@Nullable ItemPrefetch prefetch) {
+    commitPrefetch = prefetch;
+  }
+
   /** Returns the items that have already been read for {@code command}, or null. */
   public @Nullable ItemPrefetch findCompletedPrefetch(Command command) {
+    if (command.hasCommit()) {
+      return commitPrefetch;
+    }
     return command.hasPurge() ? purgePrefetch : null;
   }
 

@@ -16,6 +16,13 @@ public record InlineLimits(
   public static final InlineLimits DEFAULT =
       new InlineLimits(512, 8192, 3072, 8, SealLimits.DEFAULT);
 
+  /** Returns the size that the payloads, events and history entries in a record can reach. */
+  public int getMaxItemBytes() {
+    return largePayloadBytes
+        + getSealedListBytes(RunItems.Kind.EVENT, true)
+        + getSealedListBytes(RunItems.Kind.HISTORY_ENTRY, true);
+  }
+
   /** Returns the size of the largest payload that can be inline. */
   int getMaxInlineValueBytes() {
     return Math.max(valueBytes, largePayloadBytes / 2);

@@ -1,5 +1,6 @@
 package dev.mailrun.server.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.engine.cache.RunHandle;
@@ -11,12 +12,15 @@ import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.protocol.TaskToken;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task that a worker holds, and its state machine. It pins the run, and exists only in the
- * leader's memory. {@link AssignmentTable} makes every transition.
+ * A task that a worker holds, and its state machine. It exists only in the leader's memory. {@link
+ * AssignmentTable} makes every transition. The run is pinned, unless the task is executing and
+ * {@link TaskMemory} has evicted the record.
  *
  * <pre>
  * EXECUTING  -> COMMITTING  the worker submits a command
@@ -41,7 +45,7 @@ final class Assignment {
   private static final long MAX_EXPEDITED_EXECUTION_NANOS = MILLISECONDS.toNanos(8);
 
   final WorkerSession worker;
-  final RunHandle run;
+  final String runId;
   final String workflow;
   final TaskToken token;
   final BuildTracker.Build build;
@@ -68,6 +72,14 @@ final class Assignment {
   /** Whether the task bypassed the queues because its predecessor was abandoned. */
   boolean isRedelivery;
 
+  /** What is to be done, in order, once the evicted record has been read again. */
+  @Nullable List<Consumer<Runnable>> deferredActions;
+
+  /** Whether the worker has the task, which otherwise waits for its build's record. */
+  boolean isSent;
+
+  private @Nullable RunHandle run;
+  private int evictedSizeBytes;
   private State state = State.EXECUTING;
   private long commandCount;
   private long resumeNanos;
@@ -86,12 +98,43 @@ final class Assignment {
       long nowNanos) {
     this.build = build;
     this.worker = worker;
-    this.run = run;
+    this.runId = run.getRunId();
     this.workflow = run.getWorkflow();
     this.token = token;
     this.sizeBytes = sizeBytes;
     this.resumeNanos = nowNanos;
     worker.addUsage(workflow, 1, sizeBytes);
+  }
+
+  boolean hasRun() {
+    return run != null;
+  }
+
+  RunHandle getRun() {
+    return requireNonNull(run);
+  }
+
+  /** Takes over the pin of {@code handle}, and charges its size to {@code memory}. */
+  void adoptRun(RunHandle handle, TaskMemory memory) {
+    if (run == null && state != State.ENDED) {
+      run = handle;
+      handle.setSizeAccount(memory.recordBytes);
+    } else {
+      handle.unpin();
+    }
+  }
+
+  void unpinRun() {
+    if (run != null) {
+      evictedSizeBytes = run.estimateHeapBytes();
+      run.setSizeAccount(null);
+      run.unpin();
+      run = null;
+    }
+  }
+
+  int getEvictedSizeBytes() {
+    return evictedSizeBytes;
   }
 
   State getState() {
@@ -114,7 +157,7 @@ final class Assignment {
 
   /** A loss concerns all runnable runs, and is needless if this run can get no further task. */
   void recordTaskLoss() {
-    if (!run.isClosed()) {
+    if (run == null || !run.isClosed()) {
       build.onTaskLost();
     }
   }
@@ -144,7 +187,8 @@ final class Assignment {
 
   /** Returns false if {@code commit} makes a stale choice. A repeated commit makes none. */
   boolean tryAcceptCommit(CommitTask commit) {
-    if (unreportedBuilds == null || commit.getPosition() != run.createTaskFailure().getPosition()) {
+    if (unreportedBuilds == null
+        || commit.getPosition() != getRun().createTaskFailure().getPosition()) {
       return true;
     }
     boolean isStale = StaleChoices.contradicts(commit, unreportedBuilds);

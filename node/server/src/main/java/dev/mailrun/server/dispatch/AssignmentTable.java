@@ -25,6 +25,7 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.server.dispatch.Assignment.State;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * as a new assignment: it succeeds only if no other worker has the run and its history is the one
  * that the worker has. Whenever an assignment ends, the run's own state decides whether it is
  * queued again, so no wake-up is lost.
+ *
+ * <p>What a worker does to a task whose record was evicted takes effect, in order, once that record
+ * is back in memory, as if the network had delayed it.
  */
 final class AssignmentTable {
   private static final CommandResult OK = Results.create(ResultCode.RESULT_CODE_OK, "");
@@ -58,6 +62,7 @@ final class AssignmentTable {
   private final RunHints hints;
   private final ReclaimWindow reclaimWindow;
   private final BuildTracker builds;
+  private final TaskMemory memory;
   private final Function<String, WorkerPool> poolsByWorkflow;
   private final Consumer<Assignment> onRunUnassigned;
   private final Map<String, Assignment> assignmentsByRunId = new LinkedHashMap<>();
@@ -69,6 +74,7 @@ final class AssignmentTable {
       TaskRouter router,
       ReclaimWindow reclaimWindow,
       BuildTracker builds,
+      TaskMemory memory,
       Function<String, WorkerPool> poolsByWorkflow,
       Consumer<Assignment> onRunUnassigned) {
     this.leadership = router.leadership();
@@ -76,6 +82,7 @@ final class AssignmentTable {
     this.hints = router.hints();
     this.reclaimWindow = reclaimWindow;
     this.builds = builds;
+    this.memory = memory;
     this.poolsByWorkflow = poolsByWorkflow;
     this.onRunUnassigned = onRunUnassigned;
     // Tokens must differ from those of an earlier leadership of this node, whatever its term.
@@ -103,13 +110,20 @@ final class AssignmentTable {
     }
     BuildTracker.Build build = builds.prepareTask(builder, run, worker.hello);
     Task task = builder.build();
-    Assignment assignment =
-        addAssignment(run, worker, task.getToken(), build, HistoryBlocks.computeExpandedSize(task));
+    int taskBytes = HistoryBlocks.computeExpandedSize(task);
+    Assignment assignment = addAssignment(run, worker, task.getToken(), build, taskBytes);
     if (task.getWorkerLossCount() == 0) {
       assignment.markStarted(getNanoTime(), false);
     }
-    worker.chargeTasks(assignment.workflow, 1, HistoryBlocks.computeExpandedSize(task));
-    build.runWhenActive(() -> sendTask(assignment, task));
+    worker.chargeTasks(assignment.workflow, 1, taskBytes);
+    WorkerPool pool = getPool(assignment);
+    long unsentBytes = (long) taskBytes + run.estimateHeapBytes();
+    pool.addAssignmentBytes(unsentBytes);
+    build.runWhenActive(
+        () -> {
+          pool.addAssignmentBytes(-unsentBytes);
+          sendTask(assignment, task);
+        });
     return assignment;
   }
 
@@ -127,20 +141,89 @@ final class AssignmentTable {
       return;
     }
     boolean isOutdated =
-        assignment.run.getStatus() == RunStatus.RUN_STATUS_CANCELLING && !task.getCancelRequested();
+        assignment.getRun().getStatus() == RunStatus.RUN_STATUS_CANCELLING
+            && !task.getCancelRequested();
     assignment.worker.link.sendTask(
         isOutdated ? task.toBuilder().setCancelRequested(true).build() : task);
     leadership.getContext().metrics().countDispatchedTask();
+    markSent(assignment);
+  }
+
+  private void markSent(Assignment assignment) {
+    assignment.isSent = true;
+    updateEvictability(assignment);
+  }
+
+  private void updateEvictability(Assignment assignment) {
+    memory.setEvictable(
+        assignment,
+        assignment.isSent && assignment.hasRun() && assignment.getState() == State.EXECUTING);
+  }
+
+  /**
+   * Runs {@code action} with the run of {@code assignment} in memory, unless the assignment has
+   * ended by then. The action must run its argument when it no longer needs the record.
+   */
+  private void runWithRecord(Assignment assignment, Consumer<Runnable> action) {
+    if (assignment.deferredActions != null) {
+      assignment.deferredActions.add(action);
+    } else if (assignment.hasRun()) {
+      memory.setEvictable(assignment, false);
+      action.accept(() -> {});
+      updateEvictability(assignment);
+    } else {
+      assignment.deferredActions = new ArrayList<>(List.of(action));
+      leadership.loadAssignedRun(
+          assignment.runId,
+          assignment.getEvictedSizeBytes(),
+          (run, reservation) -> restoreRecord(assignment, run, reservation::releaseBytes));
+    }
+  }
+
+  /** Takes over the pin of {@code run}, and runs the actions that have waited for it. */
+  private void restoreRecord(Assignment assignment, RunHandle run, Runnable releaseRecord) {
+    assignment.adoptRun(run, memory);
+    memory.setEvictable(assignment, false);
+    List<Consumer<Runnable>> actions = assignment.deferredActions;
+    assignment.deferredActions = null;
+    if (actions == null) {
+      releaseRecord.run();
+    } else {
+      actions.removeFirst().accept(releaseRecord);
+      actions.forEach(action -> action.accept(() -> {}));
+    }
+    updateEvictability(assignment);
+  }
+
+  /** Runs {@code action} with the run in memory, if the worker still holds the task by then. */
+  private void runIfHeld(Assignment assignment, Runnable action) {
+    runWithRecord(
+        assignment,
+        releaseRecord -> {
+          if (assignment.isHeld()) {
+            action.run();
+          }
+          releaseRecord.run();
+        });
+  }
+
+  /** Returns the assignment of a run that is in memory, once nothing is deferred for it. */
+  private @Nullable Assignment findCurrentAssignment(String runId) {
+    Assignment assignment = assignmentsByRunId.get(runId);
+    if (assignment != null) {
+      restoreRecord(assignment, leadership.getEngine().pinRun(runId), () -> {});
+    }
+    return assignmentsByRunId.get(runId);
   }
 
   /** Answers {@code request} for the pinned {@code run}, and takes over the pin. */
   Response.Builder reclaim(RunHandle run, WorkerSession worker, ReclaimTask request) {
-    CommandResult refusal = checkReclaim(run, worker, request);
+    Assignment previous = findCurrentAssignment(run.getRunId());
+    CommandResult refusal = checkReclaim(run, previous, worker, request);
     if (refusal != null) {
       run.unpin();
       return Response.newBuilder().setResult(refusal);
     }
-    Assignment previous = assignmentsByRunId.get(run.getRunId());
     if (previous != null) {
       revoke(previous);
     }
@@ -148,17 +231,17 @@ final class AssignmentTable {
     Assignment assignment = addAssignment(run, worker, createToken(), build, 0);
     assignment.unreportedBuilds = build.findEarlierBuilds(run);
     assignment.markStarted(getNanoTime(), false);
+    markSent(assignment);
     return Response.newBuilder()
         .setResult(OK.toBuilder().setRunStatus(run.getStatus()))
         .setTaskToken(assignment.token);
   }
 
   private @Nullable CommandResult checkReclaim(
-      RunHandle run, WorkerSession worker, ReclaimTask request) {
+      RunHandle run, @Nullable Assignment previous, WorkerSession worker, ReclaimTask request) {
     if (!leadership.isActive() || leadership.getReplica().isIsolated()) {
       return NodeResults.NOT_LEADER;
     }
-    Assignment previous = assignmentsByRunId.get(run.getRunId());
     boolean hasReconnected =
         previous != null
             && previous.isHeld()
@@ -179,7 +262,6 @@ final class AssignmentTable {
 
   /** Proposes the CommitTask or FailTask of {@code request}, if the worker holds that task. */
   void submit(WorkerSession worker, Request request, Consumer<CommandResult> callback) {
-    Command command = request.getCommand();
     Assignment assignment = findHeld(worker, request.getTaskToken());
     if (assignment == null) {
       // A split starts a new leadership in the same term, from which earlier tasks are reclaimed.
@@ -187,9 +269,28 @@ final class AssignmentTable {
       callback.accept(isEarlierTask ? NodeResults.NOT_LEADER : NodeResults.TASK_LOST);
       return;
     }
+    runWithRecord(
+        assignment,
+        releaseRecord -> {
+          Consumer<CommandResult> answer =
+              result -> {
+                releaseRecord.run();
+                callback.accept(result);
+              };
+          if (assignment.isHeld()) {
+            submitHeld(assignment, request, answer);
+          } else {
+            answer.accept(leadership.isActive() ? NodeResults.TASK_LOST : NodeResults.NOT_LEADER);
+          }
+        });
+  }
+
+  private void submitHeld(
+      Assignment assignment, Request request, Consumer<CommandResult> callback) {
+    WorkerSession worker = assignment.worker;
+    Command command = request.getCommand();
     CommandResult refusal = worker.link.validateCommand(command);
-    if (assignment.getState() != State.EXECUTING
-        || !assignment.run.getRunId().equals(command.getRunId())) {
+    if (assignment.getState() != State.EXECUTING || !assignment.runId.equals(command.getRunId())) {
       revoke(assignment);
       callback.accept(NodeResults.TASK_LOST);
     } else if (refusal != null) {
@@ -214,9 +315,9 @@ final class AssignmentTable {
       CommitSummary commit = CommitSummary.of(worker, request);
       boolean usesPermits =
           assignment.heldPermits != null && StepLimits.usesPermit(command.getCommit());
-      leadership.submit(
+      propose(
+          assignment,
           FailureCommands.addDecodeFailureBuild(command, worker.hello),
-          assignment.isExpedited(command, getNanoTime()),
           result -> {
             if (result.getCode() == ResultCode.RESULT_CODE_OK
                 && (usesPermits || !result.getTaskContinues())) {
@@ -228,9 +329,30 @@ final class AssignmentTable {
     }
   }
 
+  /** The outcome stays in the read budget for as long as the worker's connection is congested. */
+  private void propose(Assignment assignment, Command command, Consumer<CommandResult> callback) {
+    RunHandle run = assignment.getRun();
+    boolean isExpedited = assignment.isExpedited(command, getNanoTime());
+    leadership.loadOutcome(
+        run,
+        command,
+        reservation ->
+            leadership.submit(
+                command,
+                isExpedited,
+                result -> {
+                  run.setCommitPrefetch(null);
+                  callback.accept(result);
+                  if (!reservation.isEmpty()) {
+                    assignment.worker.link.addWritableListener(reservation::releaseBytes);
+                  }
+                }));
+  }
+
   /** Parks a restored run whose commit has a version that is neither certain nor chosen. */
   private boolean tryParkForVersion(Assignment assignment, Command command) {
-    String objection = assignment.build.findVersionObjection(assignment.run, command.getCommit());
+    String objection =
+        assignment.build.findVersionObjection(assignment.getRun(), command.getCommit());
     if (objection != null) {
       assignment.build.onCommand(command);
       submitInPlaceOfWorker(
@@ -246,15 +368,15 @@ final class AssignmentTable {
    * for the run exists, so only then is an unknown one awaited.
    */
   private boolean recordDecline(Assignment assignment, FailTask failure) {
-    String runId = assignment.run.getRunId();
+    String runId = assignment.runId;
     if (!hints.addDecline(
         runId, assignment.worker.hello, RunHints.DeclineCause.classifyFailure(failure))) {
       return false;
     }
     if (failure.getUnknownVersion()) {
-      return router.createUntriedFilter(assignment.run, getPool(assignment)) != null;
+      return router.createUntriedFilter(assignment.getRun(), getPool(assignment)) != null;
     }
-    if (router.createOtherBuildFilter(assignment.run, getPool(assignment)) != null) {
+    if (router.createOtherBuildFilter(assignment.getRun(), getPool(assignment)) != null) {
       return failure.getPark();
     }
     // Each further retry tries every build again.
@@ -263,7 +385,7 @@ final class AssignmentTable {
   }
 
   private void onCommandResult(Assignment assignment, CommitSummary commit, CommandResult result) {
-    String runId = assignment.run.getRunId();
+    String runId = assignment.runId;
     if (result.getCode() == ResultCode.RESULT_CODE_OK && commit.hasProgress()) {
       hints.clearWorkerLosses(runId);
       hints.clearDeclinesWithoutMarker(runId, assignment.worker.hello, commit.endsGeneration());
@@ -293,9 +415,12 @@ final class AssignmentTable {
   /** With {@code isIdle}, the worker states that the task has no uncommitted step. */
   void release(WorkerSession worker, TaskToken token, boolean isIdle) {
     Assignment assignment = findHeld(worker, token);
-    if (assignment == null) {
-      return;
+    if (assignment != null) {
+      runIfHeld(assignment, () -> releaseHeld(assignment, isIdle));
     }
+  }
+
+  private void releaseHeld(Assignment assignment, boolean isIdle) {
     if (isIdle && assignment.getState() == State.EXECUTING) {
       assignment.releasePermits();
       unassign(assignment);
@@ -307,7 +432,7 @@ final class AssignmentTable {
   void markStarted(WorkerSession worker, TaskToken token, boolean alone) {
     Assignment assignment = findHeld(worker, token);
     if (assignment != null) {
-      boolean isSuspect = hints.getWorkerLosses(assignment.run.getRunId()).count() > 0;
+      boolean isSuspect = hints.getWorkerLosses(assignment.runId).count() > 0;
       assignment.markStarted(getNanoTime(), alone && isSuspect);
     }
   }
@@ -320,13 +445,21 @@ final class AssignmentTable {
             .toList();
     for (Assignment assignment : lost) {
       leadership.getContext().metrics().countLostTask();
-      if (recordLoss(assignment, lossNanos)) {
-        fail(assignment, List.of(FailureCommands.createCrashReport(assignment.run, worker.hello)));
-      } else {
-        revoke(assignment);
-      }
+      // The build may become inactive in the log before an evicted record has been read.
+      assignment.recordTaskLoss();
+      runIfHeld(assignment, () -> revokeLostTask(assignment, lossNanos));
     }
     return lost.size();
+  }
+
+  private void revokeLostTask(Assignment assignment, long lossNanos) {
+    if (recordLoss(assignment, lossNanos)) {
+      fail(
+          assignment,
+          List.of(FailureCommands.createCrashReport(assignment.getRun(), assignment.worker.hello)));
+    } else {
+      revoke(assignment);
+    }
   }
 
   /**
@@ -334,23 +467,23 @@ final class AssignmentTable {
    * every loss does, so that it reaches workers only at growing intervals.
    */
   private boolean recordLoss(Assignment assignment, long lossNanos) {
-    if (!assignment.run.getCrashedBuildIdsIfParked().isEmpty()) {
+    if (!assignment.getRun().getCrashedBuildIdsIfParked().isEmpty()) {
       return true;
     }
     OptionalLong startNanos = assignment.getStartNanos();
     return startNanos.isPresent()
         && hints.addWorkerLoss(
-            assignment.run.getRunId(), NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()))
+            assignment.runId, NANOSECONDS.toMicros(lossNanos - startNanos.getAsLong()))
         && assignment.isExecutingAlone();
   }
 
   /** Tells the worker of a run that a cancellation or a termination has been applied. */
   void onStopRequested(String runId) {
-    Assignment assignment = assignmentsByRunId.get(runId);
+    Assignment assignment = findCurrentAssignment(runId);
     if (assignment == null) {
       return;
     }
-    if (assignment.run.isClosed()) {
+    if (assignment.getRun().isClosed()) {
       sendNotice(assignment, TaskNotice.Kind.KIND_RUN_CLOSED);
       revoke(assignment);
     } else {
@@ -419,7 +552,9 @@ final class AssignmentTable {
       TaskToken token,
       BuildTracker.Build build,
       int sizeBytes) {
+    memory.evictExcessRecords();
     var assignment = new Assignment(worker, run, token, build, sizeBytes, getNanoTime());
+    assignment.adoptRun(run, memory);
     assignmentsByRunId.put(run.getRunId(), assignment);
     assignmentsByCounter.put(token.getCounter(), assignment);
     getPool(assignment).addAssignment(assignment, sizeBytes);
@@ -428,9 +563,10 @@ final class AssignmentTable {
 
   private void transition(Assignment assignment, State next) {
     assignment.transitionTo(next);
+    updateEvictability(assignment);
     if (next == State.ENDED) {
-      getPool(assignment).removeAssignment();
-      assignmentsByRunId.remove(assignment.run.getRunId());
+      getPool(assignment).removeAssignment(assignment);
+      assignmentsByRunId.remove(assignment.runId);
       assignmentsByCounter.remove(assignment.token.getCounter());
       if (assignment.heldPermits != null) {
         // The step may go on until its worker has learned of the end, or has lost its lease.
@@ -448,7 +584,7 @@ final class AssignmentTable {
         }
         leadership.getContext().turns().requestTurn();
       }
-      assignment.run.unpin();
+      assignment.unpinRun();
     }
   }
 

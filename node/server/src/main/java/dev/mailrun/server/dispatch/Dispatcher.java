@@ -20,6 +20,7 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.protocol.TaskTokens;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.replication.Replica;
+import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.server.environment.WorkflowMetrics;
 import dev.mailrun.server.limit.SparePermits;
@@ -54,15 +55,11 @@ public final class Dispatcher {
   /** Workers send a frame at least once a second. */
   private static final long HEARTBEAT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_250);
 
-  /** Bounds the unanswered commands of all workers. Large ones get half, so that others pass. */
-  static final long MAX_PENDING_COMMAND_BYTES = 128 << 20;
-
-  private static final int LARGE_COMMAND_BYTES = 16 << 10;
-
   private final EventLoop loop;
   private final WorkflowMetrics workflowMetrics;
   private final TurnScheduler turns;
   private final ReconnectPeriod reconnectPeriod;
+  private final TaskMemory memory;
   private final SparePermits sparePermits = new SparePermits();
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
 
@@ -79,12 +76,12 @@ public final class Dispatcher {
   private long turnStartNanos;
   private long lastActivityNanos;
   private long pauseRecoveryEndNanos;
-  private long pendingCommandBytes;
   private boolean needsUnstoredRuns;
   private boolean hasChangedPoolSizes;
   private boolean knowsAllWorkflows;
 
-  public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics) {
+  public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics, NodeLimits limits) {
+    this.memory = new TaskMemory(limits);
     this.loop = loop;
     this.turns = turns;
     this.reconnectPeriod = new ReconnectPeriod(loop);
@@ -98,6 +95,14 @@ public final class Dispatcher {
         "mailrun.tasks.assigned",
         "Tasks that workers hold",
         () -> partitionsById.values().stream().mapToInt(p -> p.getAssignments().getSize()).sum());
+    metrics.addGauge(
+        "mailrun.tasks.memory.bytes",
+        "The heap of assignments, their records and their unanswered commands",
+        this::getTaskMemoryBytes);
+  }
+
+  long getTaskMemoryBytes() {
+    return memory.getUsedBytes();
   }
 
   private void startTurn(long nowNanos) {
@@ -125,6 +130,7 @@ public final class Dispatcher {
   }
 
   private void endTurn() {
+    memory.evictExcessRecords();
     activePools.removeIf(WorkerPool::isIdle);
     for (Iterator<WorkerPool> pools = starvedPools.iterator(); pools.hasNext(); ) {
       WorkerPool pool = pools.next();
@@ -188,6 +194,7 @@ public final class Dispatcher {
             this::listInstanceIds,
             () -> requireNonNull(router),
             sparePermits,
+            memory,
             () -> partitionsById.remove(partitionId));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
@@ -319,20 +326,18 @@ public final class Dispatcher {
   /** Validates and proposes the CommitTask or FailTask of {@code request}. */
   public void submit(WorkerSession session, Request request, Consumer<CommandResult> callback) {
     AssignmentTable table = findAssignments(request.getTaskToken());
-    int sizeBytes = request.getCommand().getSerializedSize();
-    long limitBytes = MAX_PENDING_COMMAND_BYTES / (sizeBytes > LARGE_COMMAND_BYTES ? 2 : 1);
+    int sizeBytes = TaskMemory.computeCommandBytes(request.getCommand().getSerializedSize());
     if (table == null) {
       callback.accept(NodeResults.NOT_LEADER);
-    } else if (pendingCommandBytes >= limitBytes) {
+    } else if (!memory.tryAddCommand(sizeBytes)) {
       // The worker keeps the task and repeats the command.
       callback.accept(NodeResults.OVERLOADED);
     } else {
-      pendingCommandBytes += sizeBytes;
       table.submit(
           session,
           request,
           result -> {
-            pendingCommandBytes -= sizeBytes;
+            memory.removeCommand(sizeBytes);
             callback.accept(result);
           });
     }
@@ -349,12 +354,37 @@ public final class Dispatcher {
       if (replica.getSlots().contains(slot)
           && !TaskTokens.isAfter(
               request.getTaskToken(), replica.getGroupId(), leadership.getTerm())) {
-        leadership.loadRun(
-            reclaim.getRunId(), run -> callback.accept(partition.reclaim(run, session, reclaim)));
+        reclaimWithinBudget(partition, session, reclaim, callback);
         return;
       }
     }
     callback.accept(Response.newBuilder().setResult(NodeResults.NOT_LEADER));
+  }
+
+  private void reclaimWithinBudget(
+      PartitionDispatcher partition,
+      WorkerSession session,
+      ReclaimTask reclaim,
+      Consumer<Response.Builder> callback) {
+    if (!memory.canReclaimTask()) {
+      // The worker keeps the task and asks again.
+      callback.accept(Response.newBuilder().setResult(NodeResults.OVERLOADED));
+      return;
+    }
+    int sizeBytes = TaskMemory.computeAssignmentBytes(reclaim.getRunId());
+    memory.addAssignmentBytes(sizeBytes);
+    partition.getReclaimWindow().addPendingReclaims(1);
+    partition
+        .getLeadership()
+        .loadAssignedRun(
+            reclaim.getRunId(),
+            0,
+            (run, reservation) -> {
+              memory.addAssignmentBytes(-sizeBytes);
+              partition.getReclaimWindow().addPendingReclaims(-1);
+              callback.accept(partition.reclaim(run, session, reclaim));
+              reservation.releaseBytes();
+            });
   }
 
   /** Tells the worker of a run that {@code leadership} has cancelled or terminated it. */
@@ -414,7 +444,7 @@ public final class Dispatcher {
   @Nullable WorkerPool getOrCreatePool(String workflow) {
     WorkerPool pool = poolsByWorkflow.get(workflow);
     if (pool == null && poolsByWorkflow.size() < MAX_WORKFLOWS_PER_NODE) {
-      pool = new WorkerPool(workflow, starvedPools::add);
+      pool = new WorkerPool(workflow, memory, starvedPools::add);
       workflowMetrics.registerHostedWorkflow(workflow);
       poolsByWorkflow.put(workflow, pool);
       for (PartitionDispatcher partition : partitionsById.values()) {

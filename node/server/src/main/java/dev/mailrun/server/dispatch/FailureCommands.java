@@ -33,7 +33,7 @@ final class FailureCommands {
    */
   static List<Command> createRefusalReport(
       Assignment assignment, Command refused, String type, String message) {
-    RunHandle run = assignment.run;
+    RunHandle run = assignment.getRun();
     FailTask.Builder failure = run.createTaskFailure().setPark(true);
     List<HistoryEntry> entries = refused.getCommit().getEntriesList();
     int keptCount = entries.size();

@@ -112,7 +112,7 @@ final class LimitDispatcher {
 
   /** Counts the step that the worker of a reclaimed task may be executing. */
   void onTaskReclaimed(Assignment assignment) {
-    RunHandle run = assignment.run;
+    RunHandle run = assignment.getRun();
     if (run.getDueTime(Table.LIMITED) != Long.MAX_VALUE
         && getRequest(run).getLimits(0).hasCount()) {
       assignment.heldPermits =

@@ -47,6 +47,7 @@ final class PartitionDispatcher implements Leadership.Service {
       BuildTracker.AttachedWorkers attachedWorkers,
       Supplier<CommandRouter> commandRouter,
       SparePermits sparePermits,
+      TaskMemory memory,
       Runnable onEnd) {
     this.leadership = leadership;
     this.router =
@@ -59,7 +60,7 @@ final class PartitionDispatcher implements Leadership.Service {
     this.pauseDetector = new PauseDetector(leadership);
     this.builds = new BuildTracker(leadership, attachedWorkers);
     this.assignments =
-        new AssignmentTable(router, reclaimWindow, builds, poolsByWorkflow, this::requeue);
+        new AssignmentTable(router, reclaimWindow, builds, memory, poolsByWorkflow, this::requeue);
     this.limits =
         new LimitDispatcher(router, assignments, this::findPool, commandRouter, sparePermits);
     this.issuer = new PermitIssuer(leadership);
@@ -158,8 +159,8 @@ final class PartitionDispatcher implements Leadership.Service {
             && !assignment.hasSubmittedCommand();
     WorkflowQueue queue =
         wasReleased && !assignment.isRedelivery ? activateQueue(assignment.workflow) : null;
-    if (queue == null || !queue.tryAddReleasedRun(assignment.run)) {
-      enqueue(assignment.run, true, Long.MAX_VALUE);
+    if (queue == null || !queue.tryAddReleasedRun(assignment.getRun())) {
+      enqueue(assignment.getRun(), true, Long.MAX_VALUE);
     }
   }
 

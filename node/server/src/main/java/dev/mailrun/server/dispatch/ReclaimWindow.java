@@ -51,6 +51,7 @@ final class ReclaimWindow {
   private final TaskNotice announcement;
   private final Set<Long> unreportedHolderIds = new HashSet<>();
   private final Set<WorkerSession> unreportedWorkers = new HashSet<>();
+  private int pendingReclaimCount;
   private boolean open;
   private boolean extended;
   private boolean hasSeenWorker;
@@ -97,6 +98,11 @@ final class ReclaimWindow {
         || run.hasTaskFailure();
   }
 
+  /** Counts the reclaims that wait for their records. */
+  void addPendingReclaims(int countDelta) {
+    pendingReclaimCount += countDelta;
+  }
+
   void addWorker(WorkerSession worker) {
     if (!open) {
       return;
@@ -134,17 +140,20 @@ final class ReclaimWindow {
 
   /**
    * Runs {@code action} after both {@code delayNanos} and the reconnect period. No worker can
-   * reclaim a task while this leader is isolated or paused, so that time does not count.
+   * reclaim a task while this leader is isolated or paused, or while the reclaim waits for the read
+   * budget, so that time does not count.
    */
   private void scheduleTimeout(long delayNanos, Runnable action) {
     long tickNanos = Math.min(delayNanos, TICK_NANOS);
     context
         .loop()
-        .schedule(tickNanos, () -> onTick(delayNanos - (isIsolated() ? 0 : tickNanos), action));
+        .schedule(tickNanos, () -> onTick(delayNanos - (delaysReclaims() ? 0 : tickNanos), action));
   }
 
-  private boolean isIsolated() {
-    return leadership.isActive() && leadership.getReplica().isIsolated();
+  private boolean delaysReclaims() {
+    return leadership.isActive()
+        && (leadership.getReplica().isIsolated()
+            || (pendingReclaimCount > 0 && leadership.hasQueuedAssignedRuns()));
   }
 
   private void onTick(long remainingNanos, Runnable action) {

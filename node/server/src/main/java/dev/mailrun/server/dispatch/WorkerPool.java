@@ -36,6 +36,7 @@ final class WorkerPool {
   /** Whether any round of gossip has found a responsive worker on this node. */
   boolean hasBeenServed;
 
+  private final TaskMemory memory;
   private final Consumer<WorkerPool> starvationListener;
   private final List<WorkerSession> sessions = new ArrayList<>();
 
@@ -50,7 +51,7 @@ final class WorkerPool {
   private long turnStartNanos;
   private long sliceStartNanos;
   private boolean starved;
-  private int assignedCount;
+  private long assignmentBytes;
   private int recentTaskBytes;
   private int reportedRunCount;
   private long prefixVersion;
@@ -58,7 +59,8 @@ final class WorkerPool {
   private record SentTask(Assignment assignment, long sentNanos) {}
 
   /** {@code starvationListener} learns that a run has found no worker with a credit. */
-  WorkerPool(String workflow, Consumer<WorkerPool> starvationListener) {
+  WorkerPool(String workflow, TaskMemory memory, Consumer<WorkerPool> starvationListener) {
+    this.memory = memory;
     this.workflow = workflow;
     this.starvationListener = starvationListener;
   }
@@ -108,9 +110,17 @@ final class WorkerPool {
 
   /** Returns a worker that passes {@code filter} and can take a task. */
   @Nullable WorkerSession findWorker(Predicate<WorkerSession> filter) {
+    if (!hasMemory()) {
+      return null;
+    }
     WorkerSession near =
         minRoundTripMillis == 0 ? null : findNextWorker(s -> isNear(s) && filter.test(s));
     return near != null ? near : findNextWorker(filter);
+  }
+
+  /** Returns whether the node has the memory for another task of this workflow. */
+  boolean hasMemory() {
+    return memory.canDispatchTask(assignmentBytes);
   }
 
   private boolean isNear(WorkerSession session) {
@@ -135,7 +145,7 @@ final class WorkerPool {
   /** Counts a task of {@code sizeBytes} that one of the pool's workers now holds. */
   void addAssignment(Assignment assignment, int sizeBytes) {
     starved = false;
-    assignedCount++;
+    addAssignmentBytes(TaskMemory.computeAssignmentBytes(assignment.runId));
     recentTaskBytes = Math.max(sizeBytes, recentTaskBytes - Math.ceilDiv(recentTaskBytes, 8));
     if (assignment.worker == getCurrentWorker()) {
       sentTasks.add(new SentTask(assignment, turnStartNanos));
@@ -145,8 +155,13 @@ final class WorkerPool {
     }
   }
 
-  void removeAssignment() {
-    assignedCount--;
+  void removeAssignment(Assignment assignment) {
+    addAssignmentBytes(-TaskMemory.computeAssignmentBytes(assignment.runId));
+  }
+
+  void addAssignmentBytes(long deltaBytes) {
+    assignmentBytes += deltaBytes;
+    memory.addAssignmentBytes(deltaBytes);
   }
 
   /** Returns a decaying maximum of the sizes of tasks. */
@@ -155,12 +170,12 @@ final class WorkerPool {
   }
 
   boolean hasAssignments() {
-    return assignedCount > 0;
+    return assignmentBytes > 0;
   }
 
   /** Returns whether turns change nothing until the next assignment. */
   boolean isIdle() {
-    return assignedCount == 0 && sentTasks.isEmpty();
+    return assignmentBytes == 0 && sentTasks.isEmpty();
   }
 
   /** Moves to the next worker if the slice of the current one has ended. */

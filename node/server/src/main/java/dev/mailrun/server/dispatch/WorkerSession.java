@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerSession {
   private static final int MAX_CREDITS = 1 << 16;
   private static final long MAX_CREDIT_BYTES = 1L << 40;
-  private static final int MAX_USED_PER_UNUSED_CREDIT = 3;
+  static final int MAX_USED_PER_UNUSED_CREDIT = 3;
 
   /** The worker's connection. */
   public interface Link {
@@ -38,6 +38,9 @@ public final class WorkerSession {
     @Nullable CommandResult validateCommand(Command command);
 
     void sendTask(Task task);
+
+    /** Runs {@code listener} once the connection has closed, or has little unsent data. */
+    void addWritableListener(Runnable listener);
 
     void sendTaskNotice(TaskNotice notice);
 

@@ -194,6 +194,7 @@ final class WorkflowQueue {
   private boolean canStartRun() {
     return live.isEmpty()
         && !backlog.hasDueRun(leadership.getTime())
+        && pool.hasMemory()
         && pool.hasWorker(worker -> worker.canTakeTask(pool.workflow));
   }
 
@@ -361,10 +362,10 @@ final class WorkflowQueue {
   /** A build has not retried a run if its worker released the task, or another build had it. */
   private void onSweptTaskEnded(Assignment assignment) {
     for (ParkedSweep sweep : sweepsByBuildId.values()) {
-      if (sweep.assignedRunIds.remove(assignment.run.getRunId())
+      if (sweep.assignedRunIds.remove(assignment.runId)
           && (assignment.wasAbandoned || !sweep.filter.test(assignment.worker))
-          && getIndex(assignment.run) == Table.PARKED) {
-        sweep.queue.addRun(createEntry(assignment.run, 0));
+          && getIndex(assignment.getRun()) == Table.PARKED) {
+        sweep.queue.addRun(createEntry(assignment.getRun(), 0));
       }
     }
   }

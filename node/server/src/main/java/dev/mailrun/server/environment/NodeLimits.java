@@ -12,7 +12,9 @@ import dev.mailrun.engine.item.InlineLimits;
  *     many again are reserved for connections that got less than an equal share
  * @param maxQueryCount the queries that are admitted at once, without long polls
  * @param maxLongPollCount the queries that may wait for a run to close
- * @param readBudgetBytes the heap for values that were read from the store and are still in use
+ * @param readBudgetBytes the heap for values that were read from the store and are still in use.
+ *     The records that assigned tasks keep for their commits may take as much again
+ * @param assignmentBytes the heap for the assignments of tasks to workers
  */
 public record NodeLimits(
     InlineLimits inline,
@@ -20,11 +22,18 @@ public record NodeLimits(
     int maxCommandCount,
     int maxQueryCount,
     int maxLongPollCount,
-    long readBudgetBytes) {
+    long readBudgetBytes,
+    long assignmentBytes) {
   public static final NodeLimits DEFAULT = createForHeap(Runtime.getRuntime().maxMemory());
 
   public static NodeLimits createForHeap(long heapBytes) {
     return new NodeLimits(
-        InlineLimits.DEFAULT, 4_096, 16_384, 4_096, 65_536, Math.min(128 << 20, heapBytes / 10));
+        InlineLimits.DEFAULT,
+        4_096,
+        16_384,
+        4_096,
+        65_536,
+        Math.min(128 << 20, heapBytes / 10),
+        heapBytes / 6);
   }
 }

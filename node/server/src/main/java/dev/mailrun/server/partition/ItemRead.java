@@ -11,12 +11,24 @@ final class ItemRead {
   final ItemPrefetch prefetch;
   final ReadBudget.Reservation reservation;
 
+  private final long maxBytes;
+
   /** The size to which the reservation could not grow, or 0. */
   private long refusedBytes;
 
   ItemRead(ItemPrefetch prefetch, ReadBudget.Reservation reservation) {
+    this(prefetch, reservation, Long.MAX_VALUE);
+  }
+
+  /** Creates an attempt whose reservation grows to at most {@code maxBytes}. */
+  ItemRead(ItemPrefetch prefetch, ReadBudget.Reservation reservation, long maxBytes) {
     this.prefetch = prefetch;
     this.reservation = reservation;
+    this.maxBytes = maxBytes;
+  }
+
+  long getRefusedBytes() {
+    return refusedBytes;
   }
 
   /** Reads the items. It blocks, and runs off the loop. */
@@ -24,7 +36,8 @@ final class ItemRead {
     prefetch.readItems(
         store,
         loadedBytes -> {
-          refusedBytes = reservation.tryGrowTo(loadedBytes) ? 0 : loadedBytes;
+          refusedBytes =
+              loadedBytes <= maxBytes && reservation.tryGrowTo(loadedBytes) ? 0 : loadedBytes;
           return refusedBytes == 0;
         });
   }
@@ -44,7 +57,8 @@ final class ItemRead {
       startAttempt(prefetch, prefetch.getExpectedBytes(), action);
     }
 
-    private void startAttempt(
+    /** Like {@link #loadItems}, with a first reservation of {@code sizeBytes}. */
+    void startAttempt(
         ItemPrefetch prefetch, long sizeBytes, Consumer<ReadBudget.Reservation> action) {
       share.reserveBytes(
           sizeBytes,

@@ -14,6 +14,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class Leadership {
   private final long term;
   private final Proposer proposer;
   private final PartitionReader reader;
+  private final OutcomeLoader outcomeLoader;
   private final ArchiveExpiryService archiveExpiry = new ArchiveExpiryService(this);
   private final List<Service> services = new ArrayList<>();
   private boolean active = true;
@@ -84,6 +86,7 @@ public final class Leadership {
     this.term = term;
     this.proposer = new Proposer(context, loader, replica, engine, batchTimer);
     this.reader = new PartitionReader(replica, this::isActive, () -> findRefusal() != null);
+    this.outcomeLoader = new OutcomeLoader(this, itemLoader);
   }
 
   public PartitionContext getContext() {
@@ -227,6 +230,50 @@ public final class Leadership {
       loader.afterLoads(() -> callback.accept(run));
       loader.requestLoads();
     }
+  }
+
+  /**
+   * Does the same as {@link #loadRun} within the read budget, for any number of runs that have or
+   * had a task. {@code callback} must also release the reservation.
+   *
+   * @param lastSizeBytes the run's size when it was last in memory, or 0 if that is unknown
+   */
+  public void loadAssignedRun(
+      String runId, int lastSizeBytes, BiConsumer<RunHandle, ReadBudget.Reservation> callback) {
+    context
+        .readBudget()
+        .getShare(ReadBudget.Purpose.ASSIGNED_RUN)
+        .reserveBytes(
+            (long) lastSizeBytes + context.limits().inline().getMaxItemBytes(),
+            reservation -> {
+              RunHandle run = engine.pinRun(runId);
+              Runnable onLoaded =
+                  () -> {
+                    reservation.resizeTo(run.estimateHeapBytes());
+                    callback.accept(run, reservation);
+                  };
+              if (run.isLoaded() || !active) {
+                onLoaded.run();
+              } else {
+                loader.prefetch(run);
+                loader.afterLoads(onLoaded);
+                loader.expediteLoads();
+              }
+            });
+  }
+
+  /** Returns whether calls of {@link #loadAssignedRun} on this node wait for the read budget. */
+  public boolean hasQueuedAssignedRuns() {
+    return context.readBudget().getShare(ReadBudget.Purpose.ASSIGNED_RUN).hasWaiters();
+  }
+
+  /**
+   * Calls {@code submit} once the events that answer the worker's {@code command} fit into the read
+   * budget. The caller keeps {@code run} pinned until the result. It then clears {@link
+   * RunHandle#setCommitPrefetch}, and releases the reservation once the answer has left.
+   */
+  public void loadOutcome(RunHandle run, Command command, Consumer<ReadBudget.Reservation> submit) {
+    outcomeLoader.loadOutcome(run, command, submit);
   }
 
   /**

@@ -23,7 +23,9 @@ public final class ReadBudget {
     COMMAND(2),
     /** The items of closed runs, from before the command that archives them until its result. */
     ARCHIVING(1),
-    TASK(4),
+    TASK(3),
+    /** The records of assigned runs that were not in memory, for a commit, an end or a reclaim. */
+    ASSIGNED_RUN(1),
     /** The events that a worker's commit receives in its answer. */
     OUTCOME(2),
     QUERY(2),
@@ -126,7 +128,7 @@ public final class ReadBudget {
       this.share = share;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
       return sizeBytes == 0;
     }
 
@@ -150,16 +152,20 @@ public final class ReadBudget {
       shrinkTo(0);
     }
 
+    /** Accounts for {@code loadedBytes} that are already in memory, also beyond the share. */
+    void resizeTo(long loadedBytes) {
+      share.reservedBytes.addAndGet(loadedBytes - sizeBytes);
+      sizeBytes = loadedBytes;
+      share.scheduleGrants();
+    }
+
     void shrinkBy(long releasedBytes) {
       shrinkTo(Math.max(sizeBytes - releasedBytes, 0));
     }
 
     /** Returns the bytes beyond {@code keptBytes} to the share, on the loop. */
     void shrinkTo(long keptBytes) {
-      long releasedBytes = Math.max(0, sizeBytes - keptBytes);
-      share.reservedBytes.addAndGet(-releasedBytes);
-      sizeBytes -= releasedBytes;
-      share.scheduleGrants();
+      resizeTo(Math.min(sizeBytes, keptBytes));
     }
   }
 }

@@ -37,6 +37,7 @@ final class RunLoader {
   private List<PinnedCommands> entries = new ArrayList<>();
   private @Nullable Batch currentBatch;
   private long lastBatchNanos;
+  private boolean isReadScheduled;
 
   RunLoader(PartitionContext context) {
     this.context = context;
@@ -74,6 +75,20 @@ final class RunLoader {
   void requestLoads() {
     if (hasQueuedWork()) {
       context.turns().requestTurn();
+    }
+  }
+
+  /** Starts the queued loads without the linger of a turn. */
+  void expediteLoads() {
+    if (hasQueuedWork() && !isReadScheduled) {
+      isReadScheduled = true;
+      context
+          .loop()
+          .execute(
+              () -> {
+                isReadScheduled = false;
+                startRead();
+              });
     }
   }
 

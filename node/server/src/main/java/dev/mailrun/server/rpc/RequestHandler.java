@@ -60,7 +60,6 @@ public final class RequestHandler {
   private final Partitions partitions;
   private final Dispatcher dispatcher;
   private final AdmissionControl admission;
-  private final OutcomeLimiter outcomeLimiter;
   private final LongSupplier mapVersion;
   private long clientCommandCount;
 
@@ -73,7 +72,6 @@ public final class RequestHandler {
     this.partitions = partitions;
     this.dispatcher = dispatcher;
     this.admission = admission;
-    this.outcomeLimiter = new OutcomeLimiter(partitions);
     this.mapVersion = mapVersion;
   }
 
@@ -273,17 +271,7 @@ public final class RequestHandler {
             : request.toBuilder()
                 .setCommand(Confinement.restrictCommand(session.getPrefix(), request.getCommand()))
                 .build();
-    outcomeLimiter.admitCommand(
-        session,
-        request.getCommand(),
-        onAnswered ->
-            dispatcher.submit(
-                worker,
-                restricted,
-                result -> {
-                  responder.accept(result);
-                  onAnswered.run();
-                }));
+    dispatcher.submit(worker, restricted, responder);
     return null;
   }
 

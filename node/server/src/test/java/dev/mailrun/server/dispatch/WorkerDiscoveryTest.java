@@ -18,6 +18,7 @@ import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.ManualEventLoop;
@@ -51,7 +52,10 @@ class WorkerDiscoveryTest {
     final int nodeId = nodes.size() + 1;
     final Dispatcher dispatcher =
         new Dispatcher(
-            loop, new TurnScheduler(loop), new NodeMetrics(new CompositeMeterRegistry(), loop));
+            loop,
+            new TurnScheduler(loop),
+            new NodeMetrics(new CompositeMeterRegistry(), loop),
+            NodeLimits.DEFAULT);
     final WorkerPool pool = dispatcher.getOrCreatePool(WORKFLOW);
     final WorkerDiscovery discovery = new WorkerDiscovery(loop, random, this, dispatcher);
 
@@ -162,6 +166,11 @@ class WorkerDiscoveryTest {
 
     @Override
     public void sendTaskNotice(TaskNotice notice) {}
+
+    @Override
+    public void addWritableListener(Runnable listener) {
+      listener.run();
+    }
 
     @Override
     public void sendWaitingRunCount(String workflow, int runCount) {}

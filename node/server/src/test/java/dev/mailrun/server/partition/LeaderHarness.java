@@ -81,7 +81,7 @@ public final class LeaderHarness implements Replica {
           ArchiveSettings.DEFAULT,
           new SplittableRandom(1));
   public final TurnScheduler turns = new TurnScheduler(loop);
-  final ReadBudget readBudget = new ReadBudget(loop, turns, READ_BUDGET_BYTES);
+  public final ReadBudget readBudget = new ReadBudget(loop, turns, READ_BUDGET_BYTES);
   private final ArrayDeque<LogEntry> unapplied = new ArrayDeque<>();
   private final CommandBatch.Builder earlierBatch = CommandBatch.newBuilder();
   public final Partitions partitions;
@@ -106,6 +106,10 @@ public final class LeaderHarness implements Replica {
           () -> new ClusterClock.Interval(getTime(), getTime() + 1, possibleLagMillis, false));
 
   public LeaderHarness() {
+    this(NodeLimits.createForHeap(1_536 << 20));
+  }
+
+  public LeaderHarness(NodeLimits limits) {
     var metrics = new NodeMetrics(new CompositeMeterRegistry(), loop);
     partitions =
         new Partitions(
@@ -120,10 +124,10 @@ public final class LeaderHarness implements Replica {
                 task -> searchExecutor.execute(task),
                 () -> policy,
                 metrics,
-                NodeLimits.DEFAULT,
+                limits,
                 readBudget),
             1 << 16);
-    dispatcher = new Dispatcher(loop, turns, metrics);
+    dispatcher = new Dispatcher(loop, turns, metrics, limits);
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
     partitions.start(clock, router);
     turns.setLingerNanos(MILLISECONDS.toNanos(1));
@@ -265,6 +269,10 @@ public final class LeaderHarness implements Replica {
   public void restartLeadership() {
     machine.onLeadershipEnd();
     machine.onLeadershipStart(term);
+  }
+
+  public int getPinnedRunCount() {
+    return getLeadership().getEngine().getPinnedRunCount();
   }
 
   public Leadership getLeadership() {

@@ -114,6 +114,11 @@ public final class TestWorker implements WorkerSession.Link {
   }
 
   @Override
+  public void addWritableListener(Runnable listener) {
+    listener.run();
+  }
+
+  @Override
   public void sendWaitingRunCount(String workflow, int runCount) {
     waitingRunCounts.add(runCount);
   }

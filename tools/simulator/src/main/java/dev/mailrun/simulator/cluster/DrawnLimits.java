@@ -29,7 +29,8 @@ public record DrawnLimits(NodeLimits node, long runCacheBytes, long maxBacklogBy
             count,
             node.maxQueryCount(),
             node.maxLongPollCount(),
-            node.readBudgetBytes());
+            node.readBudgetBytes(),
+            node.assignmentBytes());
     return new DrawnLimits(limits, runCacheBytes, maxBacklogBytes);
   }
 
@@ -56,7 +57,8 @@ public record DrawnLimits(NodeLimits node, long runCacheBytes, long maxBacklogBy
             drawLimit(random, 4, 24, node.maxCommandCount()),
             drawLimit(random, 4, 16, node.maxQueryCount()),
             drawLimit(random, 4, 16, node.maxLongPollCount()),
-            drawLimit(random, 0, 16 << 10, node.readBudgetBytes())),
+            drawLimit(random, 0, 16 << 10, node.readBudgetBytes()),
+            node.assignmentBytes()),
         drawLimit(random, 0, 8 << 10, PRODUCTION.runCacheBytes),
         drawLimit(random, 64, 1_024, PRODUCTION.maxBacklogBytes));
   }
