@@ -2,7 +2,6 @@ package dev.mailrun.protocol;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +45,6 @@ public final class HeaderMaps {
   private static boolean isAllowedInValue(int codePoint) {
     return !Character.isISOControl(codePoint)
         && Character.getType(codePoint) != Character.SURROGATE;
-  }
-
-  public static boolean hasOnlyTraceContext(Headers headers) {
-    return Set.of(TRACE_PARENT, TRACE_STATE).containsAll(headers.getValuesMap().keySet());
   }
 
   public static Map<String, String> getHeaders(Payload payload) {

@@ -50,9 +50,9 @@ public final class Limits {
   public static final int WORKER_PROTOCOL_VERSION = 5;
 
   /**
-   * The worker protocol and state machine version of 0.3.0, the oldest release that may connect.
+   * The worker protocol and state machine version of 0.4.0, the oldest release that may connect.
    */
-  public static final int MIN_SUPPORTED_VERSION = 3;
+  public static final int MIN_SUPPORTED_VERSION = 4;
 
   /** The most events of one HTTP batch. */
   public static final int MAX_BATCH_EVENTS = 1000;

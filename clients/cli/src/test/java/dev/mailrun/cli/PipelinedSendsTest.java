@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
@@ -89,7 +90,10 @@ class PipelinedSendsTest {
               new NodeConnection(
                       address,
                       context,
-                      ClientHello.newBuilder().setLineage(MapLineage.getDefaultInstance()).build(),
+                      ClientHello.newBuilder()
+                          .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
+                          .setLineage(MapLineage.getDefaultInstance())
+                          .build(),
                       handler)
                   .send(request, handler));
       return result.join();

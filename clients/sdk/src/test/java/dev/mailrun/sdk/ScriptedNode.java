@@ -3,6 +3,7 @@ package dev.mailrun.sdk;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.FieldVersions;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
@@ -44,6 +45,7 @@ final class ScriptedNode implements ConnectionHandler, AutoCloseable {
     if (frame.hasKnownMapVersion()) {
       reply.setClusterMap(
           ClusterMap.newBuilder()
+              .setStateMachineVersion(FieldVersions.LATEST_VERSION)
               .setVersion(1)
               .addNodes(NodeInfo.newBuilder().setId(1).setClientAddress(address))
               .addPartitions(

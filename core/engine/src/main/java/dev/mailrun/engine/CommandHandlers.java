@@ -77,12 +77,6 @@ public final class CommandHandlers {
     return getHandler(command.getKindCase());
   }
 
-  /** Returns whether a partition at state machine {@code version} may log {@code command}. */
-  public static boolean isSupported(Command command, int version) {
-    return version >= PartitionEngine.STATE_MACHINE_VERSION
-        || version >= getHandler(command).getFirstVersion(command);
-  }
-
   /** Returns the refusal of {@code command}, or null if it is valid. */
   public static @Nullable CommandResult validateCommand(Command command) {
     try {

@@ -40,6 +40,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.FeedStatus;
+import dev.mailrun.protocol.FieldVersions;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.Query;
@@ -62,7 +63,7 @@ import org.jspecify.annotations.Nullable;
  * have passed {@link CommandHandlers#validateCommand}.
  */
 public final class PartitionEngine {
-  public static final int STATE_MACHINE_VERSION = 5;
+  public static final int STATE_MACHINE_VERSION = FieldVersions.LATEST_VERSION;
   public static final PartitionPolicy DEFAULT_POLICY =
       PartitionPolicy.newBuilder()
           .setStateMachineVersion(STATE_MACHINE_VERSION)

@@ -29,7 +29,6 @@ import dev.mailrun.engine.query.RunQueryHandler;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Results;
@@ -72,12 +71,6 @@ public final class QueryHandlers {
     return permissions.stream().anyMatch(permission -> handler.isPermitted(permission, query))
         ? null
         : handler.getPermission();
-  }
-
-  /** Returns whether a cluster at state machine {@code version} answers {@code query}. */
-  public static boolean isSupported(Query query, int version) {
-    return version > Limits.MIN_SUPPORTED_VERSION
-        || !(query.hasSearchRuns() || query.hasSearchDeadLetters() || query.hasReadChanges());
   }
 
   /** Returns the refusal of {@code query}, or null if it is valid. */

@@ -3,14 +3,11 @@ package dev.mailrun.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.command.FieldVersions;
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
-import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -55,17 +52,6 @@ class HeaderStorageTest extends EngineTestBase {
         .isEqualTo(ResultCode.RESULT_CODE_ACCEPTED);
     assertThat(run.send(createSend("b", "v".repeat(900), 1)).getCode())
         .isEqualTo(ResultCode.RESULT_CODE_QUOTA_EXCEEDED);
-  }
-
-  @Test
-  void onlyATraceContextIsAllowedBeforeVersion4() {
-    Command start = Command.newBuilder().setStart(StartRun.newBuilder().setWorkflow("w")).build();
-    assertThat(
-            FieldVersions.getFirstVersion(
-                HeaderMaps.addToCommand(start, Map.of("traceparent", "t"))))
-        .isEqualTo(3);
-    assertThat(FieldVersions.getFirstVersion(HeaderMaps.addToCommand(start, Map.of("tenant", "t"))))
-        .isEqualTo(4);
   }
 
   private static SendEvent.Builder createSend(String referenceId, String trace, int sizeBytes) {

@@ -112,27 +112,6 @@ class RefillTest {
   }
 
   @Test
-  void logOutlastsASlowSnapshotForAReceiverThatAcceptsNoChanges() {
-    traffic.receiversAcceptChanges = false;
-    restartWithSnapshotRate(32 << 10);
-    cluster.write(3_000);
-    emptyNode();
-    long maxWalBytes = 0;
-    for (int round = 0; round < 100 && !isRefilled(); round++) {
-      cluster.write(200);
-      maxWalBytes = Math.max(maxWalBytes, leader.host.getStatistics().walBytes());
-    }
-
-    assertThat(isRefilled()).isTrue();
-    assertThat(emptied.host.getStatistics().installedSnapshotCount()).isEqualTo(1);
-    assertThat(traffic.changesChunkCount).isZero();
-    assertThat(maxWalBytes).isGreaterThan(cluster.settings.log().maxRetainedBytes());
-    cluster.write(600);
-    assertThat(leader.host.getStatistics().walBytes())
-        .isLessThan(cluster.settings.log().maxRetainedBytes() / 2);
-  }
-
-  @Test
   void concurrentSnapshotsDoNotCountTheSameFreeSpace() {
     restartWithSnapshotRate(32 << 10);
     cluster.requestOnLeader(GROUP_ID, host -> host.splitGroup(GROUP_ID, Slots.COUNT / 2, 2));

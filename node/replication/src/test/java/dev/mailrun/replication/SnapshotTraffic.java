@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** Counts the snapshot messages of a {@link TestCluster}, and can make them those of 0.3.0. */
 final class SnapshotTraffic {
-  boolean receiversAcceptChanges = true;
+
   long lastSequence;
   int changesChunkCount;
   int abandonedRangeCount;
@@ -35,9 +35,6 @@ final class SnapshotTraffic {
       abandonedRangeCount += group.getSnapshotChunk().hasAbandonedSlots() ? 1 : 0;
       if (group.hasSnapshotChunk()) {
         filterChunk(group.getSnapshotChunkBuilder());
-      }
-      if (group.hasSnapshotReply() && !receiversAcceptChanges) {
-        group.getSnapshotReplyBuilder().clearAcceptsChanges().clearMaxWindow();
       }
     }
     return batch.build().toByteString();

@@ -14,6 +14,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DiskMark;
 import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.HeldDiskMarks;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
@@ -272,7 +273,10 @@ class DiskMarkTest {
               new NodeConnection(
                   target + ":7421",
                   context,
-                  ClientHello.newBuilder().setLineage(MapLineage.getDefaultInstance()).build(),
+                  ClientHello.newBuilder()
+                      .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
+                      .setLineage(MapLineage.getDefaultInstance())
+                      .build(),
                   listener);
           editHello.accept(connection);
           client.schedule(Duration.ofMillis(900).toNanos(), connection::close);

@@ -121,11 +121,8 @@ public final class DeadLettersCommand {
               .put("name", name)
               .put("referenceId", referenceId)
               .put("startWorkflow", startWorkflow)
-              .put("force", force);
-      // A node of 0.3.0 refuses a field that it does not know.
-      if (forceDuplicate) {
-        body.put("forceDuplicate", true);
-      }
+              .put("force", force)
+              .put("forceDuplicate", forceDuplicate);
       return client.call(createRequest("resend").withJson(body));
     }
 

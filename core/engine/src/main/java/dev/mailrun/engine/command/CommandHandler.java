@@ -20,11 +20,6 @@ public interface CommandHandler {
    */
   void validateCommand(Command command);
 
-  /** Returns the lowest state machine version whose partitions may log {@code command}. */
-  default int getFirstVersion(Command command) {
-    return FieldVersions.getFirstVersion(command);
-  }
-
   /** Returns whether only a partition's leader creates the command, so that no node accepts it. */
   default boolean isProposedByLeader() {
     return false;

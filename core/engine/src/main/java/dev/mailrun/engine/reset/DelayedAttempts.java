@@ -15,7 +15,6 @@ import dev.mailrun.protocol.SendEvent;
  * earlier attempt of the send is still on its way. So no reset reopens the run until that expires.
  */
 public final class DelayedAttempts {
-  public static final int FIRST_VERSION = 4;
 
   /** Log time trails true time, and the client's clock may run at another rate. */
   private static final long MARGIN_MILLIS = 1_000;

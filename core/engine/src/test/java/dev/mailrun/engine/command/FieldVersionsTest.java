@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnknownFieldSet;
-import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.FieldVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,9 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FieldVersionsTest {
   @ParameterizedTest
   @CsvSource({
-    "3, send { name: \"a\" }",
-    "3, commit { key_scheme: KEY_SCHEME_INHERITED_POSITION }",
-    "3, complete_delivery { child_answers {} child_answers { result { renewed_stamp: 5 } } }",
+    "4, send { name: \"a\" }",
+    "4, commit { key_scheme: KEY_SCHEME_INHERITED_POSITION }",
+    "4, complete_delivery { child_answers {} child_answers { result { renewed_stamp: 5 } } }",
     "4, purge { scanned_for_upgrades: true }",
     "4, commit { entries {} entries { marker { kind: 300 } } }",
     "5, commit { entries {} entries { marker { kind: 800 } } }"
@@ -24,8 +24,8 @@ class FieldVersionsTest {
       throws TextFormat.ParseException {
     Command command = TextFormat.parse(text, Command.class);
 
-    assertThat(CommandHandlers.isSupported(command, version - 1)).isFalse();
-    assertThat(CommandHandlers.isSupported(command, version)).isTrue();
+    assertThat(FieldVersions.isSupported(command, version - 1)).isFalse();
+    assertThat(FieldVersions.isSupported(command, version)).isTrue();
   }
 
   @Test
@@ -36,6 +36,6 @@ class FieldVersionsTest {
         .getFailTaskBuilder()
         .setUnknownFields(UnknownFieldSet.newBuilder().addField(999, field).build());
 
-    assertThat(CommandHandlers.isSupported(command.build(), 3)).isFalse();
+    assertThat(FieldVersions.isSupported(command.build(), 4)).isFalse();
   }
 }

@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
-import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.item.InlineLimits;
@@ -25,8 +24,6 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.LabelChanges;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.Payload;
-import dev.mailrun.protocol.Queries;
-import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.StartChildEntry;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -153,17 +150,5 @@ class LabelsTest extends EngineTestBase {
     assertThat(CommandHandlers.validateCommand(command.setRunId("r").build()))
         .extracting(CommandResult::getCode)
         .isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
-  }
-
-  @Test
-  void version3SupportsNeitherLabelsNorNewFilters() {
-    Command start = Command.newBuilder().setStart(createStart("w").addLabels("a:1")).build();
-    Query search = Queries.createRunListing(ListRuns.newBuilder().setClosedAfter(0).build());
-    Query listing = Queries.createRunListing(ListRuns.newBuilder().setWorkflow("w").build());
-
-    assertThat(CommandHandlers.isSupported(start, 3)).isFalse();
-    assertThat(QueryHandlers.isSupported(search, 3)).isFalse();
-    assertThat(QueryHandlers.isSupported(search, 4)).isTrue();
-    assertThat(QueryHandlers.isSupported(listing, 3)).isTrue();
   }
 }

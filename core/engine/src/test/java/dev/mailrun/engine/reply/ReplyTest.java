@@ -13,13 +13,11 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_NOT_FOUND;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_PARKED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.Permission;
-import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.GetReply;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
@@ -191,15 +189,5 @@ class ReplyTest extends EngineTestBase {
     assertThat(run.commit(createCommit(createReply(sequence, LARGE_TEXT))).getRunStatus())
         .isEqualTo(RUN_STATUS_PARKED);
     assertThat(getReply(sequence)).isEqualTo(LARGE_TEXT);
-  }
-
-  @Test
-  void version3RefusesRequestsAndReplies() {
-    Command request =
-        Command.newBuilder().setSend(createSend("a", "r").setAwaitsReply(true)).build();
-    Command reply = Command.newBuilder().setCommit(createCommit(createReply(1, "yes"))).build();
-
-    assertThat(List.of(request, reply))
-        .noneMatch(command -> CommandHandlers.isSupported(command, 3));
   }
 }

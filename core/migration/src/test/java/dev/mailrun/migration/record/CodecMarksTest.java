@@ -8,7 +8,6 @@ import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
@@ -105,7 +104,6 @@ class CodecMarksTest extends EngineTestBase {
     marked.apply(markedStart);
     sendWithMark(markedRun, "before version 4");
 
-    assertThat(CommandHandlers.isSupported(markedStart, 3)).isTrue();
     assertThat(marked.exportRows()).isEqualTo(partition.exportRows());
   }
 
@@ -168,14 +166,6 @@ class CodecMarksTest extends EngineTestBase {
     marks.add(run.buildTask(0, 0).getInput().getCodecUnknown());
 
     assertThat(marks).containsOnly(codecVersion == 3);
-  }
-
-  @Test
-  void version3RefusesAPayloadThatNeedsTheCurrentCodec() {
-    Command send = createDependentSend().build();
-
-    assertThat(CommandHandlers.isSupported(send, 3)).isFalse();
-    assertThat(CommandHandlers.isSupported(send, 4)).isTrue();
   }
 
   @ParameterizedTest

@@ -87,16 +87,7 @@ final class AdminService implements ClusterAdmin {
     }
   }
 
-  /** A controller of 0.3.0 would answer the unknown request with a status, and change nothing. */
   private void changePlacement(AdminRequest request, Consumer<AdminResponse> onResponse) {
-    if (context.getTopology().getMap().getStateMachineVersion()
-        < PlacementEdits.MIN_STATE_MACHINE_VERSION) {
-      onResponse.accept(
-          createError(
-              FAILED_PRECONDITION,
-              "A change of placement needs state machine version 4; upgrade every node first"));
-      return;
-    }
     forwardToController(
         AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
         response -> {
@@ -117,7 +108,7 @@ final class AdminService implements ClusterAdmin {
       onResponse.accept(
           createError(
               FAILED_PRECONDITION,
-              "A correction needs a majority of all nodes running, with wall clocks within 1 s of each other, and no node of 0.3.0"));
+              "A correction needs a majority of all nodes running, with wall clocks within 1 s of each other"));
       return;
     }
     new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)

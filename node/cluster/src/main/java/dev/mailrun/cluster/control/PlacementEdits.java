@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and applies an operator's change of the replication factor or the leader regions. */
 final class PlacementEdits {
-  /** Earlier nodes know neither regions nor a joint configuration of two sizes. */
-  static final int MIN_STATE_MACHINE_VERSION = 4;
-
   private PlacementEdits() {}
 
   /** Returns null if {@code request} can be applied to {@code map}. */

@@ -54,9 +54,7 @@ final class Reconciler {
             leader,
             context.getNodeId(),
             Topology.getDesiredNodeIds(group),
-            context.getTopology().getActiveNodeCount(),
-            context.getTopology().getMap().getStateMachineVersion()
-                >= PlacementEdits.MIN_STATE_MACHINE_VERSION)
+            context.getTopology().getActiveNodeCount())
         .ifPresent(step -> executeStep(group.getId(), step));
   }
 

@@ -22,17 +22,9 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
     REMOVE_TWO_VOTERS
   }
 
-  /**
-   * Returns the step that {@code leader} can take now toward the {@code desired} members.
-   *
-   * @param canResizeJointly whether every node can decode a joint configuration of two sizes
-   */
+  /** Returns the step that {@code leader} can take now toward the {@code desired} members. */
   static Optional<Reconfiguration> chooseNext(
-      ReplicaStatus leader,
-      int leaderNodeId,
-      List<Integer> desired,
-      long servingNodeCount,
-      boolean canResizeJointly) {
+      ReplicaStatus leader, int leaderNodeId, List<Integer> desired, long servingNodeCount) {
     if (leader.changePending()) {
       return Optional.empty();
     }
@@ -59,7 +51,7 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
         leader.learners().stream()
             .filter(id -> desired.contains(id) && isCaughtUp(leader, id))
             .toList();
-    if (growsByTwo && (voterCount == 1 || canResizeJointly) && promotable.size() >= 2) {
+    if (growsByTwo && promotable.size() >= 2) {
       return Optional.of(
           new Reconfiguration(Action.PROMOTE_TWO_LEARNERS, promotable.get(0), promotable.get(1)));
     }
@@ -83,8 +75,7 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
         return create(Action.ADD_LEARNER, nodeId);
       }
     }
-    if (canResizeJointly
-        && voterCount % 2 == 1
+    if (voterCount % 2 == 1
         && surplus.size() == 2
         && listInSyncVoters(leader, leaderNodeId).containsAll(desired)) {
       return removeTwoVoters(surplus, leaderNodeId);

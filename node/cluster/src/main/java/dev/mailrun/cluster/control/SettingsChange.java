@@ -72,12 +72,6 @@ final class SettingsChange {
               .formatted(changes.getHistoryRetentionMs(), merged.getRunRetentionMs()));
       return;
     }
-    if (changes.getTimeEpoch() != 0 && status.getStateMachineVersion() < 4) {
-      reportError(
-          AdminError.Code.FAILED_PRECONDITION,
-          "A correction of time needs state machine version 4; upgrade every node first");
-      return;
-    }
     if (changes.getTimeEpoch() != 0
         && changes.getTimeEpoch() <= status.getSettings().getTimeEpoch()) {
       reportError(AdminError.Code.UNAVAILABLE, "Another command has just corrected time");

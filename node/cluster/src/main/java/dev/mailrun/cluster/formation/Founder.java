@@ -128,7 +128,7 @@ public final class Founder {
       if (node.getSupportedStateMachineVersion() < Limits.MIN_SUPPORTED_VERSION) {
         return createError(
             FAILED_PRECONDITION,
-            "Node %s runs release 0.1.0 or 0.2.0; upgrade it".formatted(node.getName()));
+            "Node %s runs a release before 0.4.0; upgrade it".formatted(node.getName()));
       }
       NodeInfo namesake = nodesByName.put(node.getName(), node);
       if (namesake != null) {

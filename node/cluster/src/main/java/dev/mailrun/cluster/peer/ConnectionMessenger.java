@@ -214,7 +214,7 @@ public final class ConnectionMessenger implements PeerMessenger {
 
     @Override
     public @Nullable String checkAnswer(Handshake answer) {
-      return PeerReleases.checkAnswer(answer, directory.getMap());
+      return PeerReleases.checkHandshake(answer);
     }
 
     @Override

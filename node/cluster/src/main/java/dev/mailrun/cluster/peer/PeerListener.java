@@ -136,7 +136,7 @@ public final class PeerListener {
       }
       var verifier = new HelloVerifier(identity, messenger.getDirectory(), hello);
       Handshake refusal = verifier.checkHello();
-      String releaseRefusal = PeerReleases.checkHello(handshake, messenger.getDirectory().getMap());
+      String releaseRefusal = PeerReleases.checkHandshake(handshake);
       if (refusal == null && releaseRefusal != null) {
         connection.send(Handshakes.createRefusal(releaseRefusal));
       } else if (refusal != null && !refusal.getFenced() && verifier.mayBeSuperseded()) {

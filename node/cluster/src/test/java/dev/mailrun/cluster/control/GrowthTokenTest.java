@@ -71,15 +71,15 @@ class GrowthTokenTest {
   }
 
   @Test
-  void deadNodeOfARefusedReleaseHoldsTheVersionAt3() {
+  void deadNodeOfARefusedReleaseHoldsTheVersionAt4() {
     ClusterMap.Builder map = createMapWithoutTokens(1, 1).toBuilder();
-    map.getNodesBuilder(0).setSupportedStateMachineVersion(4);
+    map.getNodesBuilder(0).setSupportedStateMachineVersion(5);
     map.getNodesBuilder(1).setSupportedStateMachineVersion(1);
     assertThat(MapEdits.raiseStateMachineVersion(map.build(), random)).isEqualTo(map.build());
 
     map.getNodesBuilder(1).setState(NodeState.NODE_STATE_DEAD);
-    assertThat(MapEdits.raiseStateMachineVersion(map.build(), random))
-        .isEqualTo(map.setStateMachineVersion(3).build());
+    assertThat(MapEdits.raiseStateMachineVersion(map.build(), random).getStateMachineVersion())
+        .isEqualTo(4);
   }
 
   private ClusterMap createMapWithoutTokens(int version, int joinedCount) {

@@ -31,7 +31,7 @@ class ReconfigurationTest {
           123,    4,        4,       125,     REMOVE_MEMBER 4
           1234,   '',       24,      124,     none
           1234,   '',       2,       124,     none
-          12345,  '',       3,       145,     REMOVE_MEMBER 3
+          12345,  '',       3,       145,     REMOVE_TWO_VOTERS 2 for 3
           1,      2,        2,       123,     ADD_LEARNER 3
           1,      2,        '',      123,     ADD_LEARNER 3
           1,      23,       3,       123,     none
@@ -39,14 +39,12 @@ class ReconfigurationTest {
           1,      23,       '',      123,     PROMOTE_TWO_LEARNERS 2 for 3
           1,      2345,     24,      12345,   PROMOTE_TWO_LEARNERS 3 for 5
           1,      2,        '',      12,      PROMOTE_LEARNER 2
-          123,    45,       5,       12345,   none
-          123,    45,       '',      12345,   PROMOTE_LEARNER 4
           1234,   5,        '',      12345,   PROMOTE_LEARNER 5
           12345,  67,       7,       1234567, PROMOTE_LEARNER 6
           """)
   void choosesTheNextSafeStep(
       String voters, String learners, String lagging, String desired, String expected) {
-    assertThat(chooseStep(voters, learners, "", lagging, desired, false)).isEqualTo(expected);
+    assertThat(chooseStep(voters, learners, "", lagging, desired)).isEqualTo(expected);
   }
 
   /** Node 4 is replacing node 3, among voters 1 to 4. */
@@ -67,7 +65,7 @@ class ReconfigurationTest {
           """)
   void jointConfigurationEndsWithoutLosingItsQuorum(
       String lagging, String desired, String expected) {
-    assertThat(chooseStep("1234", "", "34", lagging, desired, true)).isEqualTo(expected);
+    assertThat(chooseStep("1234", "", "34", lagging, desired)).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -93,16 +91,11 @@ class ReconfigurationTest {
       String lagging,
       String desired,
       String expected) {
-    assertThat(chooseStep(voters, learners, joint, lagging, desired, true)).isEqualTo(expected);
+    assertThat(chooseStep(voters, learners, joint, lagging, desired)).isEqualTo(expected);
   }
 
   private static String chooseStep(
-      String voters,
-      String learners,
-      String jointVoters,
-      String lagging,
-      String desired,
-      boolean canResizeJointly) {
+      String voters, String learners, String jointVoters, String lagging, String desired) {
     List<ReplicaStatus.Follower> followers =
         Stream.concat(parseIds(voters).stream(), parseIds(learners).stream())
             .filter(id -> id != LEADER_ID)
@@ -128,8 +121,7 @@ class ReconfigurationTest {
             0,
             followers);
 
-    return Reconfiguration.chooseNext(
-            leader, LEADER_ID, parseIds(desired), SERVING_NODE_COUNT, canResizeJointly)
+    return Reconfiguration.chooseNext(leader, LEADER_ID, parseIds(desired), SERVING_NODE_COUNT)
         .map(
             next ->
                 next.action()

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>A transfer begins with the archive, and omits the files that an earlier one has delivered.
  *
  * <p>A transfer includes the {@link SnapshotChanges} that occur meanwhile, so the follower needs
- * the log only from its end. The log must outlast the whole transfer for a receiver of 0.3.0, and
- * in the one attempt after the changes have exceeded their memory.
+ * the log only from its end. The log must outlast the whole transfer only in the one attempt after
+ * the changes have exceeded their memory.
  */
 public final class SnapshotSender {
   /** Either side abandons a transfer after this many ticks without a message. */
@@ -252,17 +252,9 @@ public final class SnapshotSender {
       isAccepted = true;
       target.group().refills.acceptedTransferCount++;
       ArchiveExport offered = requireNonNull(archive);
-      if (!reply.getAcceptsChanges() && offered.hasFrames()) {
-        // A cluster archives nothing while it has a node of 0.3.0, which would ignore the files.
-        LOG.error(
-            "Node {} cannot store the archive of group {}", target.nodeId(), target.group().id);
-        end();
-        return;
-      }
       offered.skipShares(reply.getCopiedShareIndexesList());
-      if (changes == null || !reply.getAcceptsChanges()) {
+      if (changes == null) {
         stopListening();
-        changes = null;
         range = Records.decodeSlots(offeredState.getSlots());
       } else {
         closeReader();

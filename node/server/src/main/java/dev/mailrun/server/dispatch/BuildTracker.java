@@ -96,11 +96,7 @@ final class BuildTracker {
   Build prepareTask(Task.Builder task, RunHandle run, WorkerHello worker) {
     Build build = addHolder(task.getWorkflow(), worker);
     var earlierBuilds = build.findEarlierBuilds(run);
-    if (task.getFirstWorkerUnknown() && worker.getProtocolVersion() < 4) {
-      // Such a worker cannot park for the choice. A worker of 0.2.0 has recorded its scheme before
-      // any step whose key depends on it, so position keys repeat the keys of both releases.
-      task.setEarlierBuilds(EarlierBuilds.newBuilder().setPositionKeys(true));
-    } else if (earlierBuilds != null) {
+    if (earlierBuilds != null) {
       task.setEarlierBuilds(earlierBuilds);
     }
     // The copy of the ledger may be from before the switch to version 4.

@@ -6,6 +6,7 @@ import dev.mailrun.engine.retention.Archiver;
 import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SlotRange;
@@ -52,7 +53,8 @@ final class FormatSweep implements Leadership.Service {
 
   @Override
   public void poll() {
-    if (leadership.getEngine().countUnsweptSlots() > 0 && getVersion() >= 3) {
+    if (leadership.getEngine().countUnsweptSlots() > 0
+        && getVersion() >= Limits.MIN_SUPPORTED_VERSION) {
       leadership.getScheduler().offerFlow(flow);
     }
   }
@@ -134,7 +136,7 @@ final class FormatSweep implements Leadership.Service {
             PurgeRun.newBuilder()
                 .setSweptEndSlot(sweptEndSlot)
                 .setConvertsOnly(true)
-                .setScannedForUpgrades(scanVersion >= 4))
+                .setScannedForUpgrades(true))
         .build();
   }
 }

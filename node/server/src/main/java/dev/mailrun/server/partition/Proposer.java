@@ -3,19 +3,16 @@ package dev.mailrun.server.partition;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.Policies;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FieldVersions;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PermitBounds;
-import dev.mailrun.protocol.ResultCode;
-import dev.mailrun.protocol.Results;
-import dev.mailrun.protocol.feed.FeedPositions;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.transport.Job;
 import java.util.ArrayDeque;
@@ -35,11 +32,6 @@ final class Proposer {
   private static final long MAX_BLOCKED_NANOS = SECONDS.toNanos(1);
   private static final long BLOCKED_RETRY_MILLIS = 5;
   private static final long LAG_ENTRY_INTERVAL_MILLIS = 100;
-
-  private static final CommandResult UPGRADE_IN_PROGRESS =
-      Results.create(
-          ResultCode.RESULT_CODE_UNAVAILABLE,
-          "The command needs a newer state machine version; upgrade every node first");
 
   /** A queued or proposed entry, with one callback per command. */
   final class Proposal {
@@ -70,10 +62,7 @@ final class Proposer {
       if (data == null || !header.equals(newHeader)) {
         header = newHeader;
         CommandBatch entry = header.toBuilder().addAllCommands(commands.getCommands()).build();
-        data =
-            engine.getPolicy().getStateMachineVersion() >= 3
-                ? EntryCompression.compressEntry(entry)
-                : entry.toByteString();
+        data = EntryCompression.compressEntry(entry);
       }
       return data;
     }
@@ -119,8 +108,8 @@ final class Proposer {
   }
 
   void enqueue(Command command, Consumer<CommandResult> callback) {
-    if (!CommandHandlers.isSupported(command, getNextPolicy().getStateMachineVersion())) {
-      callback.accept(UPGRADE_IN_PROGRESS);
+    if (!FieldVersions.isSupported(command, getNextPolicy().getStateMachineVersion())) {
+      callback.accept(FieldVersions.UPGRADE_IN_PROGRESS);
       return;
     }
     if (queue.isEmpty()) {
@@ -218,18 +207,18 @@ final class Proposer {
   }
 
   /**
-   * Within an epoch, an entry must not be stamped far below log time: its timeouts could be early,
-   * and before version 4 it would set log time back. The clock drops such a time at its next
-   * sample.
+   * Within an epoch, an entry must not be stamped far below log time, because its timeouts could be
+   * early. The clock drops such a time at its next sample. After a full-stop upgrade, the first
+   * entry waits for a supported version.
    */
   private boolean canStampEntry() {
     NodeTime time = context.time();
-    if (!time.isConfirmed()) {
+    if (!time.isConfirmed()
+        || getNextPolicy().getStateMachineVersion() < Limits.MIN_SUPPORTED_VERSION) {
       return false;
     }
     if (hasNewEpoch()) {
-      // A peer's clock can announce the epoch before the map announces the version.
-      return getNextPolicy().getStateMachineVersion() >= 4;
+      return true;
     }
     if (time.getEpoch() < engine.getTimeEpoch()
         || engine.isLogTimeAheadOf(time.getLatest() + time.getPossibleLagMillis())) {
@@ -269,22 +258,17 @@ final class Proposer {
     if (!policy.equals(engine.getPolicy())) {
       builder.setPolicy(policy);
     }
-    if ((engine.isLagPossible() || lastBatchMayLag) && policy.getStateMachineVersion() >= 3) {
+    if (engine.isLagPossible() || lastBatchMayLag) {
       batchTimer.setElapsedTime(builder);
     }
-    if ((builder.hasElapsedMs() || builder.getPossibleLagMs() > 0)
-        && policy.getStateMachineVersion() >= 3) {
+    if (builder.hasElapsedMs() || builder.getPossibleLagMs() > 0) {
       builder.addAllUptimes(context.time().listUptimes());
-      if (policy.getStateMachineVersion() < 4) {
-        builder.getUptimesBuilderList().forEach(uptime -> uptime.clearAgeMs());
-      }
     }
-    builder.setLagIsDisputed(
-        policy.getStateMachineVersion() >= 4 && context.time().isLagDisputed());
+    builder.setLagIsDisputed(context.time().isLagDisputed());
     if (hasNewEpoch()) {
       builder.setCorrectionEpoch(context.time().getEpoch());
     }
-    if (hasNewRecovery() && policy.getStateMachineVersion() >= FeedPositions.FIRST_VERSION) {
+    if (hasNewRecovery()) {
       builder.setRecoveryId(computeRecoveryId());
     }
     if (queuedPermitBounds != null) {

@@ -8,6 +8,7 @@ import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.query.ListRunsHandler;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FieldVersions;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -29,10 +30,7 @@ public final class QueryExecution {
   private static final QueryResult NOT_LEADER = Results.toQueryResult(NodeResults.NOT_LEADER);
   private static final QueryResult OVERLOADED = Results.toQueryResult(NodeResults.OVERLOADED);
   private static final QueryResult UPGRADE_IN_PROGRESS =
-      QueryResult.newBuilder()
-          .setCode(ResultCode.RESULT_CODE_UNAVAILABLE)
-          .setMessage("The query needs a newer state machine version; upgrade every node first")
-          .build();
+      Results.toQueryResult(FieldVersions.UPGRADE_IN_PROGRESS);
 
   /** A caller that reads nothing holds the admission of its queries for this long. */
   private static final long WRITABLE_TIMEOUT_MILLIS = 10_000;
@@ -85,7 +83,7 @@ public final class QueryExecution {
       callback.accept(readForkPosition());
     } else if (refusal != null) {
       callback.accept(Results.toQueryResult(refusal));
-    } else if (!QueryHandlers.isSupported(query, getStateMachineVersion())) {
+    } else if (!FieldVersions.isSupported(query, getStateMachineVersion())) {
       callback.accept(UPGRADE_IN_PROGRESS);
     } else {
       leadership.getArchiveExpiry().runAfterExpiry(this::beginRead);

@@ -7,7 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.command.Permission;
-import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
@@ -122,11 +121,6 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     }
   }
 
-  /** Returns whether the client, which may be an SDK or a gateway, is of release 0.3.0. */
-  boolean hasEarlierCodec() {
-    return clientHello.getProtocolVersion() < CodecMarks.FIRST_VERSION;
-  }
-
   boolean hasDivergedFrom(ClusterMap map) {
     return MapLineages.hasDiverged(map, clientHello.getLineage());
   }
@@ -144,16 +138,6 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     long retentionMillis = map == null ? 0 : map.getSettings().getRunRetentionMs();
     return (request.hasExpiresAtNodeMillis() && lastFrameMillis >= request.getExpiresAtNodeMillis())
         || (retentionMillis > 0 && retentionMillis < request.getRequiredRunRetentionMs());
-  }
-
-  /**
-   * Returns for how long an earlier attempt of {@code request} can still be admitted, or 0 if there
-   * is none. A client of 0.3.0 does not say whether there is one.
-   */
-  long getDoubtMillis(Request request) {
-    return hasEarlierCodec() && request.hasExpiresAtNodeMillis()
-        ? request.getExpiresAtNodeMillis() - lastFrameMillis
-        : request.getDoubtMs();
   }
 
   /** Returns when {@code request} expires on the event loop's clock. */
@@ -216,7 +200,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
 
   /** The requests at {@code validIndexes} have commands that are known to be valid. */
   private void acceptFrame(ClientFrame frame, BitSet validIndexes) {
-    if (ClientReleases.isUnsupported(clientHello, frame)) {
+    if (worker == null && ClientReleases.isUnsupported(clientHello, frame)) {
       // An answer keeps the client from reporting a request as in doubt.
       for (Request request : frame.getRequestsList()) {
         respond(

@@ -5,8 +5,6 @@ import dev.mailrun.engine.QueryHandlers;
 import dev.mailrun.engine.command.CommandHandler;
 import dev.mailrun.engine.command.OutboxCommands;
 import dev.mailrun.engine.command.Permission;
-import dev.mailrun.engine.item.CodecMarks;
-import dev.mailrun.engine.reset.DelayedAttempts;
 import dev.mailrun.protocol.AcquirePermits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -20,7 +18,6 @@ import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.protocol.feed.FeedPositions;
 import dev.mailrun.server.access.Confinement;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
@@ -174,16 +171,13 @@ public final class RequestHandler {
       return partition == null ? NodeResults.SLOT_MOVED : NodeResults.NOT_LEADER;
     }
 
-    Command marked = session.hasEarlierCodec() ? CodecMarks.markCommand(command) : command;
-    marked = setDoubt(setTokenName(session, marked), session.getDoubtMillis(request));
+    Command marked = setDoubt(setTokenName(session, command), request.getDoubtMs());
     marked = Confinement.restrictCommand(session.getPrefix(command), marked);
     return submitToLeader(session, leadership, marked, request.hasDoubtMs(), callback);
   }
 
-  private Command setDoubt(Command command, long doubtMillis) {
-    if (doubtMillis == 0
-        || !command.hasSend()
-        || context.policy().get().getStateMachineVersion() < DelayedAttempts.FIRST_VERSION) {
+  private static Command setDoubt(Command command, long doubtMillis) {
+    if (doubtMillis == 0 || !command.hasSend()) {
       return command;
     }
     return command.toBuilder()
@@ -192,10 +186,9 @@ public final class RequestHandler {
   }
 
   /** Only a node may name another token than its own, which is that of its HTTP client. */
-  private Command setTokenName(ClientSession session, Command command) {
+  private static Command setTokenName(ClientSession session, Command command) {
     String name = "";
-    if (CommandHandlers.getHandler(command).findOperatorAction(command) != null
-        && context.policy().get().getStateMachineVersion() >= FeedPositions.FIRST_VERSION) {
+    if (CommandHandlers.getHandler(command).findOperatorAction(command) != null) {
       name =
           session.getPermissions().contains(Permission.NODE)
               ? command.getTokenName()
@@ -346,11 +339,9 @@ public final class RequestHandler {
             responder.accept(NodeResults.DELIVERIES_BLOCKED);
           } else {
             QueryResult visible = Confinement.restrictResult(session.getPrefix(), result);
-            QueryResult marked =
+            QueryResult answer =
                 UnhostedWorkflows.markResult(
                     dispatcher.addLimitStatuses(leadership, visible), dispatcher::hasNoWorker);
-            QueryResult answer =
-                session.hasEarlierCodec() ? EarlierClients.checkResult(marked) : marked;
             session.respond(Response.newBuilder().setId(requestId).setQueryResult(answer).build());
           }
         };

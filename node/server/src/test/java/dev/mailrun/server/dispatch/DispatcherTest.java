@@ -94,8 +94,8 @@ class DispatcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 3, 1", "3, 4, 1", "4, 3, 1", "4, 4, 1", "2, 3, 0", "2, 4, 0"})
-  void workerOfEachSupportedProtocolGetsTasksFromVersion3On(
+  @CsvSource({"4, 4, 1", "4, 5, 1", "5, 4, 1", "5, 5, 1", "3, 4, 0", "3, 5, 0"})
+  void workerOfEachSupportedProtocolGetsTasksFromVersion4On(
       int stateMachineVersion, int protocolVersion, int expectedTaskCount) {
     harness.setStateMachineVersion(stateMachineVersion);
     harness.submit(createStart("run"));

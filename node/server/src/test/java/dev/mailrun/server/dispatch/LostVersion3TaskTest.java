@@ -4,14 +4,13 @@ import static dev.mailrun.server.partition.TestCommands.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** All workers have one build of this release, and the partition switches from version 3 to 4. */
+/** All workers have one build, which 0.4.0 attached before the partition left version 3. */
 class LostVersion3TaskTest {
   private final LeaderHarness harness = new LeaderHarness();
 
@@ -22,22 +21,10 @@ class LostVersion3TaskTest {
     harness.advanceMillis(50);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"before the switch", "after the switch", "with the leader"})
-  void nextTaskReportsTheLoss(String lossTime) {
-    var holder = new TestWorker(harness, "build", 1);
-    assertThat(takeTask(holder).getStateMachineVersion()).isEqualTo(3);
-
-    if (lossTime.equals("before the switch")) {
-      harness.dispatcher.detach(holder.session);
-    }
+  @Test
+  void nextTaskReportsTheLoss() {
+    logActiveBuild();
     switchToVersion4();
-    if (lossTime.equals("with the leader")) {
-      harness.reelect();
-    }
-    if (!lossTime.equals("before the switch")) {
-      harness.dispatcher.detach(holder.session);
-    }
 
     Task next = takeTask(new TestWorker(harness, "build", 1));
     assertThat(next.getStateMachineVersion()).isEqualTo(4);
@@ -54,8 +41,9 @@ class LostVersion3TaskTest {
 
   @Test
   void runThatBecomesRunnableAfterTheSwitchReportsNoLoss() {
-    assertThat(takeTask(new TestWorker(harness, "build", 1)).getRunId()).isEqualTo("run");
+    logActiveBuild();
     switchToVersion4();
+    assertThat(takeTask(new TestWorker(harness, "build", 1)).getRunId()).isEqualTo("run");
     harness.submit(createStart("later"));
     var holder = new TestWorker(harness, "build", 1);
     assertThat(takeTask(holder).getRunId()).isEqualTo("later");
@@ -63,6 +51,20 @@ class LostVersion3TaskTest {
     harness.dispatcher.detach(holder.session);
 
     assertThat(takeTask(new TestWorker(harness, "build", 1)).getMayFollowVersion3Task()).isFalse();
+  }
+
+  private void logActiveBuild() {
+    WorkerHello hello = TestWorker.createHello("build").build();
+    harness
+        .editEarlierEntry()
+        .addBuildsBuilder()
+        .setWorkflow(hello.getWorkflows(0))
+        .setBuildId(hello.getBuildId())
+        .setProtocolVersion(hello.getProtocolVersion())
+        .setActive(true)
+        .addHolderIds(1);
+    harness.advanceMillis(50);
+    harness.reelect();
   }
 
   private void switchToVersion4() {

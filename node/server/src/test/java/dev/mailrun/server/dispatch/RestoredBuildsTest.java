@@ -72,6 +72,7 @@ class RestoredBuildsTest {
     harness.submit(createStart("run"));
     harness.advanceMillis(50);
     harness.setStateMachineVersion(3);
+    harness.editEarlierEntry();
     restoreIntoNewCluster();
 
     Task task = takeTask("old");

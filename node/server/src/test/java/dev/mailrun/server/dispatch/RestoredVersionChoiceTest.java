@@ -69,7 +69,15 @@ class RestoredVersionChoiceTest {
   @CsvSource({"0", "1", "2"})
   void backupOfVersion3NeedsAChoice(int chosenVersion) {
     harness.setStateMachineVersion(3);
-    executeOtherRun("source", 2);
+    harness
+        .editEarlierEntry()
+        .addBuildsBuilder()
+        .setWorkflow(TestWorker.createHello("source").getWorkflows(0))
+        .setBuildId("source")
+        .setProtocolVersion(3)
+        .setActive(true)
+        .addChangeIds(CHANGE_ID);
+    harness.advanceMillis(50);
     harness.submit(createStart("run"));
     restore(List.of());
 

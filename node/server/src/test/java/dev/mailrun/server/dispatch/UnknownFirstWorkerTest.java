@@ -10,16 +10,14 @@ import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** A generation begins at version 2, after one that recorded no key scheme. */
 class UnknownFirstWorkerTest {
   private final LeaderHarness harness = new LeaderHarness();
 
-  @ParameterizedTest
-  @CsvSource({"3, true", "4, false"})
-  void workerThatCannotParkForTheChoiceGetsPositionKeys(int protocolVersion, boolean expected) {
+  @Test
+  void workerIsToldToChooseTheKeyScheme() {
     harness.setStateMachineVersion(2);
     harness.submit(createStart("run"));
     harness.advanceMillis(50);
@@ -34,12 +32,11 @@ class UnknownFirstWorkerTest {
     harness.setStateMachineVersion(4);
     harness.advanceMillis(5_000);
 
-    var worker =
-        new TestWorker(harness, TestWorker.createHello("a").setProtocolVersion(protocolVersion), 1);
+    var worker = new TestWorker(harness, TestWorker.createHello("a"), 1);
     worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
     Task task = worker.takeTasksAfter(5_000).getFirst();
 
     assertThat(task.getFirstWorkerUnknown()).isTrue();
-    assertThat(task.getEarlierBuilds().getPositionKeys()).isEqualTo(expected);
+    assertThat(task.getEarlierBuilds().getPositionKeys()).isFalse();
   }
 }

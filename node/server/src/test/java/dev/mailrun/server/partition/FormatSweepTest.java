@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
+import dev.mailrun.protocol.Slots;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +20,8 @@ class FormatSweepTest {
     harness.submit(TestCommands.createStart("run"));
     harness.advanceMillis(100);
     harness.setStateMachineVersion(3);
+    var progress = PurgeRun.newBuilder().setSweptEndSlot(Slots.COUNT).setConvertsOnly(true);
+    harness.submit(Command.newBuilder().setRunId("absent").setPurge(progress).build());
     harness.advanceMillis(2_000);
     assertThat(harness.getLeadership().getEngine().countUnsweptSlots()).isZero();
     assertThat(harness.appliedCommands).noneMatch(FormatSweepTest::convertsRun);

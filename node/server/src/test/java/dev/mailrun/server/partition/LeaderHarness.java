@@ -223,27 +223,23 @@ public final class LeaderHarness implements Replica {
   public AtomicReference<CommandResult> submit(Command command) {
     var result = new AtomicReference<CommandResult>();
     if (policy.getStateMachineVersion() < Limits.MIN_SUPPORTED_VERSION) {
-      logAsEarlierRelease(command);
+      editEarlierEntry().addCommands(command);
     } else {
       getLeadership().submit(command, result::set);
     }
     return result;
   }
 
-  /** Adds {@code command} to an entry of a version whose commands this leader would refuse. */
-  private void logAsEarlierRelease(Command command) {
-    if (earlierBatch.getCommandsCount() == 0) {
+  /** Returns the next entry of a version whose commands this leader would refuse. */
+  public CommandBatch.Builder editEarlierEntry() {
+    if (!earlierBatch.hasPolicy()) {
       loop.execute(
           () -> {
             propose(earlierBatch.build().toByteString());
             earlierBatch.clear();
           });
     }
-    earlierBatch
-        .setEarliest(getTime())
-        .setLatest(getTime() + 1)
-        .setPolicy(policy)
-        .addCommands(command);
+    return earlierBatch.setEarliest(getTime()).setLatest(getTime() + 1).setPolicy(policy);
   }
 
   public AtomicReference<QueryResult> describe(String runId, int waitMillis) {
@@ -253,7 +249,14 @@ public final class LeaderHarness implements Replica {
 
   public AtomicReference<QueryResult> read(Query query) {
     var result = new AtomicReference<QueryResult>();
-    new QueryExecution(getLeadership(), query, new WritableCaller(), result::set).start();
+    Leadership leadership = getLeadership();
+    if (policy.getStateMachineVersion() < Limits.MIN_SUPPORTED_VERSION) {
+      // As the earlier release, since this leader would refuse.
+      leadership.loadRun(
+          query.getRunId(), run -> result.set(leadership.getEngine().query(run, query)));
+    } else {
+      new QueryExecution(leadership, query, new WritableCaller(), result::set).start();
+    }
     return result;
   }
 

@@ -5,16 +5,13 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.ResultCode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class ProposerTest {
   private final LeaderHarness harness = new LeaderHarness();
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void timeBelowThatOfTheLogStampsNoEntryUntilAnEpochOfVersion4(int version) {
-    harness.setStateMachineVersion(version);
+  @Test
+  void timeBelowThatOfTheLogStampsNoEntryUntilANewEpoch() {
     assertThat(startRun("first")).isEqualTo(RESULT_CODE_STARTED);
     long logTime = harness.getLeadership().getEngine().getLogTime();
 
@@ -23,10 +20,7 @@ class ProposerTest {
     assertThat(harness.getLeadership().getEngine().getLogTime()).isEqualTo(logTime);
 
     harness.clock.epoch++;
-    assertThat(startRun("third"))
-        .isEqualTo(version == 4 ? RESULT_CODE_STARTED : RESULT_CODE_UNAVAILABLE);
-    harness.setStateMachineVersion(4);
-    assertThat(startRun("fourth")).isEqualTo(RESULT_CODE_STARTED);
+    assertThat(startRun("third")).isEqualTo(RESULT_CODE_STARTED);
     assertThat(harness.getLeadership().getEngine().getLogTime()).isLessThan(harness.getTime());
   }
 

@@ -22,11 +22,11 @@ class RetentionServiceTest {
   void steadyPurgesAreScannedInLargeBatches() {
     harness.policy =
         harness.policy.toBuilder().setRunRetentionMs(20_000).setHistoryRetentionMs(20_000).build();
-    // It has no archive, so each run has a purge.
-    harness.setStateMachineVersion(3);
     int runCount = 30_000;
     for (int index = 0; index < runCount; index++) {
       harness.submit(TestCommands.createStart("run-" + index));
+      // A dead letter keeps the run out of the archive, so it has a purge.
+      harness.submit(TestCommands.createSend("run-" + index));
       if (index % 40 == 39) {
         worker
             .takeTasksAfter(20)
@@ -42,8 +42,7 @@ class RetentionServiceTest {
 
     harness.advanceMillis(30_000);
 
-    assertThat(harness.appliedCommands.stream().filter(Command::hasPurge).count())
-        .isEqualTo(runCount);
+    assertThat(countPurgesOfRuns()).isEqualTo(runCount);
     assertThat(scanCount.get()).isLessThan(runCount / 500);
   }
 

@@ -143,11 +143,12 @@ class ClientSessionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"map", "worker", "request"})
-  void programWithoutALineageIsRefusedWithTheUpgradeStep(String content) throws Exception {
-    var frame = ClientFrame.newBuilder().setHello(ClientHello.getDefaultInstance()).setPing(true);
+  void programOfRelease3IsRefusedWithTheUpgradeStep(String content) throws Exception {
+    var frame = ClientFrame.newBuilder().setPing(true);
+    frame.getHelloBuilder().getLineageBuilder();
     switch (content) {
       case "map" -> frame.setKnownMapVersion(-1);
-      case "worker" -> frame.setWorkerHello(TestWorker.createHello("old").setProtocolVersion(2));
+      case "worker" -> frame.setWorkerHello(TestWorker.createHello("old").setProtocolVersion(3));
       default -> frame.addRequestsBuilder().setCommand(TestCommands.createStart("run"));
     }
 
@@ -156,7 +157,7 @@ class ClientSessionTest {
 
     NodeFrame answer = connection.frames.getLast();
     assertThat(answer.getRejection().getCode()).isEqualTo(ResultCode.RESULT_CODE_UNAVAILABLE);
-    assertThat(answer.getRejection().getMessage()).contains("SDK of 0.3.0 or later");
+    assertThat(answer.getRejection().getMessage()).contains("SDK of 0.4.0 or later");
     assertThat(answer.getResponsesList())
         .hasSize(frame.getRequestsCount())
         .allMatch(response -> response.getResult().equals(answer.getRejection()));
@@ -164,30 +165,18 @@ class ClientSessionTest {
     assertThat(harness.appliedCommands).noneMatch(Command::hasStart);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, true", "4, false"})
-  void eventFromAClientOfRelease3GetsACodecMark(int protocolVersion, boolean isMarked)
-      throws Exception {
-    var frame = ClientFrame.newBuilder();
-    frame.getHelloBuilder().setProtocolVersion(protocolVersion).getLineageBuilder();
-    var command = frame.addRequestsBuilder().getCommandBuilder().setRunId("run");
-    command
-        .getSendBuilder()
-        .setName("paid")
-        .setReferenceId("r1")
-        .getStartBuilder()
-        .setWorkflow("order")
-        .getInputBuilder();
+  @Test
+  void workerOfRelease4IsServedWithoutAVersionInItsClientHello() throws Exception {
+    var frame = ClientFrame.newBuilder().setPing(true);
+    frame.getHelloBuilder().getLineageBuilder();
+    frame.setWorkerHello(TestWorker.createHello("old").setProtocolVersion(4));
 
     session.onFrame(connection, frame.build().toByteArray());
+    session.onFrame(
+        connection, ClientFrame.newBuilder().setKnownMapVersion(-1).build().toByteArray());
     harness.advanceMillis(50);
 
-    assertThat(harness.appliedCommands)
-        .filteredOn(Command::hasSend)
-        .flatExtracting(
-            applied -> applied.getSend().getPayload().getCodecUnknown(),
-            applied -> applied.getSend().getStart().getInput().getCodecUnknown())
-        .containsExactly(isMarked, isMarked);
+    assertThat(connection.frames).isNotEmpty().noneMatch(NodeFrame::hasRejection);
   }
 
   @Test
@@ -294,7 +283,7 @@ class ClientSessionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 7000, 7000, 7000", "4, 0, 0, 0", "3, 0, 4000, 5000"})
+  @CsvSource({"4, 7000, 7000, 7000", "4, 0, 0, 0"})
   void sendIsLoggedWithTheValidityOfAnEarlierAttempt(
       int protocolVersion, long doubtMillis, long minExpectedMillis, long maxExpectedMillis)
       throws Exception {
@@ -558,6 +547,7 @@ class ClientSessionTest {
 
   private void sendWorkerHello(String workerId, String workflow) throws Exception {
     var hello = WorkerHello.newBuilder().setWorkerId(workerId).addWorkflows(workflow);
+    hello.setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION);
     var frame = ClientFrame.newBuilder().setWorkerHello(hello).setPing(true);
     session.onFrame(connection, encodeWithLineage(frame));
     harness.advanceMillis(10);

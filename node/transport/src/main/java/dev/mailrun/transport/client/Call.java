@@ -27,18 +27,6 @@ interface Call {
    */
   Request.Builder createRequest(long nowNanos, boolean isProbe);
 
-  /** Returns whether the request has a payload whose mark a node of 0.3.0 would drop. */
-  default boolean needsCurrentCodec() {
-    return false;
-  }
-
-  /** Returns whether the event or input of {@code command} has {@code needs_current_codec}. */
-  static boolean needsCurrentCodec(Command command) {
-    return command.getStart().getInput().getNeedsCurrentCodec()
-        || command.getSend().getPayload().getNeedsCurrentCodec()
-        || command.getSend().getStart().getInput().getNeedsCurrentCodec();
-  }
-
   /** Returns whether a node must refuse an attempt that arrives after the call's deadline. */
   default boolean expiresAtDeadline() {
     return false;
@@ -79,11 +67,6 @@ interface Call {
     @Override
     public Request.Builder createRequest(long nowNanos, boolean isProbe) {
       return Request.newBuilder().setCommand(command);
-    }
-
-    @Override
-    public boolean needsCurrentCodec() {
-      return Call.needsCurrentCodec(command);
     }
 
     /** A delayed attempt could otherwise reach a later run with the same ID. */

@@ -14,7 +14,6 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
-import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -82,8 +81,6 @@ public final class ClusterClient {
       Results.create(RESULT_CODE_UNAVAILABLE, "The caller cancelled the query");
   private static final CommandResult LEADER_OVERLOADED =
       Results.create(RESULT_CODE_OVERLOADED, "The leader of the run's partition is overloaded");
-  private static final CommandResult KEYS_UNSUPPORTED =
-      Results.create(RESULT_CODE_UNAVAILABLE, "Keys need release 0.4.0 on every node");
   private static final long MAX_TIMEOUT_NANOS = DAYS.toNanos(365);
   private static final int ATTEMPTS_WITHOUT_BACKOFF = 3;
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
@@ -354,13 +351,6 @@ public final class ClusterClient {
   }
 
   private @Nullable CommandResult admitCommand(Command command, int slot, int precedingSendCount) {
-    RoutingTable table = router.getTable();
-    if (command.getSend().hasKey()
-        && table != null
-        && table.getMap().getStateMachineVersion() < Keys.FIRST_VERSION) {
-      router.refreshMap();
-      return KEYS_UNSUPPORTED;
-    }
     return !closed && getWindow(slot).isFull(loop.getNanoTime())
         ? LEADER_OVERLOADED
         : admitCall(slot, command.getSerializedSize(), precedingSendCount);
@@ -412,8 +402,7 @@ public final class ClusterClient {
       case RESULT_CODE_UNAVAILABLE -> {
         // Only a leader gives this answer, which concerns one request and not the route.
         router.confirmLeader(operation);
-        operation.lastFailure = getMessage(response);
-        backOff(operation);
+        retryLater(operation, getMessage(response));
       }
       case RESULT_CODE_NOT_LEADER -> {
         router.requestMapIfNewer(source, response.getMapVersion());
@@ -518,7 +507,9 @@ public final class ClusterClient {
       return;
     }
     String cause =
-        operation.attemptCount == 0 ? router.getLastConnectionFailure() : operation.lastFailure;
+        operation.attemptCount == 0 && operation.lastFailure.isEmpty()
+            ? router.getLastConnectionFailure()
+            : operation.lastFailure;
     String message =
         router.getTable() == null
             ? "No node of a formed cluster answered before the timeout. "
@@ -538,6 +529,11 @@ public final class ClusterClient {
     } else {
       router.dispatch(operation);
     }
+  }
+
+  void retryLater(Operation operation, String failure) {
+    operation.lastFailure = failure;
+    backOff(operation);
   }
 
   private void backOff(Operation operation) {

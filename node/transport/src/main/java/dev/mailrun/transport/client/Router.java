@@ -1,19 +1,19 @@
 package dev.mailrun.transport.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FieldVersions;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineage;
 import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
-import dev.mailrun.protocol.ResultCode;
-import dev.mailrun.protocol.Results;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,12 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the leader for each {@link Operation}, and keeps the cluster map current. */
 final class Router implements NodeConnection.Listener {
-  private static final int CURRENT_CODEC_VERSION = 4;
-  private static final CommandResult CODEC_UNSUPPORTED =
-      Results.create(
-          ResultCode.RESULT_CODE_UNAVAILABLE,
-          "Release 0.3.0 would read another value from the payload, which has a Kotlin class, a Jackson 3 annotation or a JsonNullable; upgrade every node first");
-
   private static final long MAP_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
@@ -99,18 +93,20 @@ final class Router implements NodeConnection.Listener {
     if (route == null) {
       operation.waitIn(operationsWithoutMap);
       refreshMap();
-    } else if (!supportsCurrentCodec() && operation.call.needsCurrentCodec()) {
+    } else if (!isSupported(operation.call)) {
       refreshMap();
       operation.detach();
-      loop.execute(() -> client.fail(operation, CODEC_UNSUPPORTED));
+      client.retryLater(operation, FieldVersions.UPGRADE_IN_PROGRESS.getMessage());
     } else if (route.suspended || !trySend(route, operation)) {
       operation.waitIn(route.waitingOperations);
       suspendRoute(route);
     }
   }
 
-  private boolean supportsCurrentCodec() {
-    return table != null && table.getMap().getStateMachineVersion() >= CURRENT_CODEC_VERSION;
+  private boolean isSupported(Call call) {
+    int version = requireNonNull(table).getMap().getStateMachineVersion();
+    return version >= FieldVersions.LATEST_VERSION
+        || FieldVersions.isSupported(call.createRequest(loop.getNanoTime(), false), version);
   }
 
   /** Records that a leader has executed {@code operation}. */

@@ -261,11 +261,6 @@ final class SendSequencer {
     }
 
     @Override
-    public boolean needsCurrentCodec() {
-      return queue.stream().limit(sendCount).anyMatch(send -> Call.needsCurrentCodec(send.command));
-    }
-
-    @Override
     public int computeSlot() {
       return Slots.computeSlot(first.getAttempt().getRunId());
     }

@@ -13,13 +13,13 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnknownFieldSet;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DescribeRun;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListRuns;
-import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
@@ -30,7 +30,6 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,30 +99,26 @@ class ClusterClientTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void payloadThatNeedsTheCurrentCodecReachesNoNodeBeforeVersion4(boolean hasMap) {
-    cluster.map = cluster.map.toBuilder().setStateMachineVersion(3).build();
+  void fieldThatAnEarlierNodeWouldDropWaitsForTheUpgrade(boolean hasMap) {
+    cluster.map = cluster.map.toBuilder().setStateMachineVersion(4).build();
     if (hasMap) {
       connect();
     }
-    Payload payload = Payload.newBuilder().setNeedsCurrentCodec(true).build();
-    StartRun start = StartRun.newBuilder().setWorkflow("order").setInput(payload).build();
-    List<Command.Builder> commands =
-        List.of(
-            Command.newBuilder().setStart(start),
-            Command.newBuilder().setSend(SEND.getSend().toBuilder().setPayload(payload)),
-            Command.newBuilder().setSend(SEND.getSend().toBuilder().setStart(start)));
+    var field = UnknownFieldSet.Field.newBuilder().addVarint(1).build();
+    Command.Builder send = SEND.toBuilder();
+    send.getSendBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(999, field).build());
 
-    commands.forEach(command -> submit(command.setRunId("run").build()));
-    cluster.advanceMillis(1_000);
-    assertThat(results).hasSize(3).containsOnly(ResultCode.RESULT_CODE_UNAVAILABLE);
+    submit(send.build());
+    cluster.advanceMillis(60_000);
+    assertThat(results).containsExactly(ResultCode.RESULT_CODE_UNAVAILABLE);
     assertThat(List.of(first, second, third)).allMatch(node -> node.requests.isEmpty());
 
-    cluster.map = cluster.map.toBuilder().setVersion(2).setStateMachineVersion(4).build();
-    submit(commands.getFirst().build());
-    cluster.advanceMillis(2_000);
     results.clear();
-    submit(commands.get(1).setRunId("other").build());
-    cluster.advanceMillis(1_000);
+    submit(send.build());
+    cluster.advanceMillis(500);
+    cluster.map = cluster.map.toBuilder().setVersion(2).setStateMachineVersion(5).build();
+    cluster.advanceMillis(2_000);
     assertThat(results).containsExactly(RESULT_CODE_ACCEPTED);
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FieldVersions;
 import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.NodeInfo;
@@ -75,6 +76,7 @@ final class FakeCluster implements Network {
   /** Returns a map with one partition. */
   static ClusterMap createMap(long version, List<Integer> replicaNodeIds) {
     var map = ClusterMap.newBuilder().setClusterId("cluster").setVersion(version);
+    map.setStateMachineVersion(FieldVersions.LATEST_VERSION);
     replicaNodeIds.forEach(
         id -> map.addNodes(NodeInfo.newBuilder().setId(id).setClientAddress("node:" + id)));
     return map.addPartitions(

@@ -301,7 +301,6 @@ class SendSequencerTest {
               .setRunId(holderId.get());
           return response;
         };
-    cluster.map = cluster.map.toBuilder().setStateMachineVersion(5).build();
     Command.Builder send = createSend(Keys.formatRecordId("eu/7"), 0, "a").toBuilder();
     send.getSendBuilder().getKeyBuilder().setKey("eu/7");
 

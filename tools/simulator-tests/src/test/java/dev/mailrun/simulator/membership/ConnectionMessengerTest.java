@@ -125,21 +125,14 @@ class ConnectionMessengerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "2, false, Stop every node",
-    "3, false, Stop every node",
-    "3, true,",
-    "4, true, version 4"
-  })
-  void answersTheHelloOfAnEarlierRelease(
-      int clusterVersion, boolean hasLineage, String expectedRefusal) throws Exception {
-    second.stateMachineVersion = clusterVersion;
-    var handshake = Handshake.newBuilder().setProtocolVersion(1);
+  @CsvSource({"0, Stop every node", "3,"})
+  void answersTheHelloOfAnEarlierRelease(int minSupportedVersion, String expectedRefusal)
+      throws Exception {
+    var handshake =
+        Handshake.newBuilder().setProtocolVersion(1).setMinSupportedVersion(minSupportedVersion);
     Hello.Builder hello = handshake.getHelloBuilder().setClusterId("cluster").setSenderNodeId(1);
     hello.setReceiverNodeId(2).setSenderProcessId(first.machine.toString().hashCode());
-    if (hasLineage) {
-      hello.getLineageBuilder();
-    }
+    hello.getLineageBuilder();
     var earlierRelease = new EarlierRelease();
 
     first.process.connect("node2:7422", earlierRelease).send(handshake.build());
@@ -150,10 +143,8 @@ class ConnectionMessengerTest {
     assertThat(answer.getRefusal()).contains(Objects.toString(expectedRefusal, ""));
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "3, 1", "4, 0"})
-  void sendsMessagesToAnEarlierReleaseOnlyAtVersion3(int clusterVersion, int expectedCount) {
-    first.stateMachineVersion = clusterVersion;
+  @Test
+  void sendsNoMessageToAReleaseBefore4() {
     var earlierRelease = new EarlierRelease();
     network
         .addMachine("node3")
@@ -163,7 +154,7 @@ class ConnectionMessengerTest {
     first.send(3, "a");
     runMillis(100);
 
-    assertThat(earlierRelease.frames).hasSize(1 + expectedCount);
+    assertThat(earlierRelease.frames).hasSize(1);
   }
 
   @Test
@@ -244,7 +235,6 @@ class ConnectionMessengerTest {
     final ConnectionMessenger messenger;
     final List<String> received = new ArrayList<>();
     int disconnectCount;
-    int stateMachineVersion = 4;
     boolean fenced;
 
     Endpoint(Machine machine, int nodeId) {
@@ -298,7 +288,7 @@ class ConnectionMessengerTest {
 
     @Override
     public ClusterMap getMap() {
-      return ClusterMap.newBuilder().setStateMachineVersion(stateMachineVersion).build();
+      return ClusterMap.newBuilder().setStateMachineVersion(4).build();
     }
 
     @Override

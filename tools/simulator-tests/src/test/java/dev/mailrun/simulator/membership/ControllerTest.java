@@ -185,27 +185,26 @@ class ControllerTest {
     var cluster = MemberCluster.form(1, 3, 1);
 
     for (MemberNode node : cluster.nodes) {
-      assertThat(cluster.getMap().getStateMachineVersion()).isEqualTo(3);
+      assertThat(cluster.getMap().getStateMachineVersion()).isEqualTo(4);
       node.shutDown();
       cluster.scheduler.runFor(Duration.ofMillis(100));
       assertThat(cluster.getMap().getPartitionsList())
           .allMatch(p -> cluster.findLeader(p.getId()) != null);
-      node.stateMachineVersion = 4;
+      node.stateMachineVersion = 5;
       node.start();
       cluster.runSeconds(10);
     }
 
-    cluster.waitUntil("version 4", () -> cluster.getMap().getStateMachineVersion() == 4);
+    cluster.waitUntil("version 5", () -> cluster.getMap().getStateMachineVersion() == 5);
     cluster.addNodes(1);
     cluster.runSeconds(10);
     assertThat(cluster.getNode(3).member.getNodeId()).as("a node of the old release").isZero();
 
     cluster.getNode(3).losePower();
-    cluster.getNode(3).stateMachineVersion = 4;
+    cluster.getNode(3).stateMachineVersion = 5;
     cluster.getNode(3).start();
     cluster.waitUntilSettled();
-    assertThat(cluster.getMap().getGrowthTokensMap()).containsOnlyKeys(4);
-    assertThat(cluster.getNode(3).member.getNodeId()).isEqualTo(5);
+    assertThat(cluster.getNode(3).member.getNodeId()).isEqualTo(4);
   }
 
   @Test

@@ -44,7 +44,7 @@ final class MemberNode {
   String name;
   String zone;
   List<String> seedAddresses;
-  int stateMachineVersion = 3;
+  int stateMachineVersion = 4;
   MemoryDisk stateDisk = new MemoryDisk();
   MemoryDisk disk = new MemoryDisk();
   MemoryStateStore store = new MemoryStateStore();

@@ -68,7 +68,7 @@ final class SessionDrainTest {
     frame
         .getClusterMapBuilder()
         .setVersion(1)
-        .setStateMachineVersion(3)
+        .setStateMachineVersion(4)
         .addNodesBuilder()
         .setState(NodeState.NODE_STATE_ACTIVE)
         .setClientAddress("member:1");

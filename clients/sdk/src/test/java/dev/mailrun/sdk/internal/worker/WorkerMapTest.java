@@ -75,7 +75,7 @@ class WorkerMapTest {
   }
 
   private static ClusterMap createMap(long version, long growthToken) {
-    var map = ClusterMap.newBuilder().setClusterId("cluster").setStateMachineVersion(3);
+    var map = ClusterMap.newBuilder().setClusterId("cluster").setStateMachineVersion(4);
     for (int index = 0; index < SEEDS.size(); index++) {
       map.addNodesBuilder().setId(index + 1).setClientAddress(SEEDS.get(index));
     }
