@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -41,6 +42,10 @@ final class BulkOperation {
   private final Function<JsonNode, ObjectNode> createBody;
   private final int rate;
   private final BulkSummary summary;
+
+  /** The batches in progress, and those that have ended with an attempt in doubt. */
+  private final AtomicInteger unansweredBatchCount = new AtomicInteger();
+
   private long nextBatchNanos = System.nanoTime();
   private long nextProgressNanos = System.nanoTime() + SECOND_NANOS;
 
@@ -79,7 +84,14 @@ final class BulkOperation {
         progress.accept(
             "Stopped after " + summary.describeProgress() + ". The command may be repeated");
       }
-      throw e;
+      if (!summary.mayHaveChangedRuns(unansweredBatchCount.get())) {
+        throw e;
+      }
+      throw new ApiException(
+          summary
+              .toJson()
+              .put("code", ApiException.OUTCOME_UNKNOWN)
+              .put("detail", "Stopped, and runs may have changed. " + e.getMessage()));
     }
   }
 
@@ -143,6 +155,7 @@ final class BulkOperation {
       throws IOException, InterruptedException {
     List<JsonNode> remaining = batch;
     Set<JsonNode> runsInDoubt = new HashSet<>();
+    unansweredBatchCount.incrementAndGet();
     for (int attempt = 1; ; attempt++) {
       boolean isLast = attempt == MAX_ATTEMPT_COUNT;
       try {
@@ -152,10 +165,14 @@ final class BulkOperation {
           runsInDoubt.addAll(remaining);
         }
         if (!e.isRetryable() || isLast) {
-          throw remaining.stream().anyMatch(runsInDoubt::contains) ? e.toUnknownOutcome() : e;
+          if (runsInDoubt.isEmpty()) {
+            unansweredBatchCount.decrementAndGet();
+          }
+          throw e;
         }
       }
       if (remaining.isEmpty()) {
+        unansweredBatchCount.decrementAndGet();
         return;
       }
       backOff(attempt);
@@ -173,20 +190,17 @@ final class BulkOperation {
     for (int index = 0; index < runs.size(); index++) {
       JsonNode result = results.required(index);
       JsonNode run = runs.get(index);
-      if (result.has("code") && !BulkSummary.isSkipped(result)) {
-        var problem = new ApiException(result);
-        if (problem.getExitCode() == ExitCode.OUTCOME_UNKNOWN) {
-          runsInDoubt.add(run);
-        }
-        if (problem.isRetryable() && !isLast) {
-          remaining.add(run);
-          continue;
-        }
-        if (runsInDoubt.contains(run)) {
-          result = problem.toUnknownOutcome().getProblem();
-        }
+      int exitCode = result.has("code") ? new ApiException(result).getExitCode() : ExitCode.OK;
+      if (exitCode == ExitCode.OUTCOME_UNKNOWN) {
+        runsInDoubt.add(run);
       }
-      summary.addResult(run.path("runId").asText(), result);
+      if (!isLast && result.has("code") && new ApiException(result).isRetryable()) {
+        remaining.add(run);
+      } else if (runsInDoubt.contains(run)) {
+        summary.addResultInDoubt(run.path("runId").asText(), result);
+      } else {
+        summary.addResult(run.path("runId").asText(), result);
+      }
     }
     return remaining;
   }

@@ -34,6 +34,7 @@ final class BulkSummary {
   private long runCount;
   private long skippedCount;
   private long refusedCount;
+  private long unknownCount;
 
   BulkSummary(boolean isDryRun) {
     this.isDryRun = isDryRun;
@@ -44,19 +45,38 @@ final class BulkSummary {
     if (isSkipped(result)) {
       skippedCount++;
     } else if (result.has("detail")) {
-      addRefusal(runId, result);
+      refusedCount++;
+      addReason(runId, result);
     } else if (++runCount <= MAX_EXAMPLE_COUNT) {
       exampleRunIds.add(runId);
     }
   }
 
-  static boolean isSkipped(JsonNode result) {
+  /** Counts a result that follows an attempt in doubt. Only a success settles that attempt. */
+  synchronized void addResultInDoubt(String runId, JsonNode result) {
+    if (isDryRun || !(result.has("code") || isSkipped(result))) {
+      addResult(runId, result);
+      return;
+    }
+    unknownCount++;
+    if (!isSkipped(result)) {
+      addReason(runId, new ApiException(result).toUnknownOutcome().getProblem());
+    }
+  }
+
+  /**
+   * Returns whether a run may have changed, given that {@code unansweredCount} batches may have.
+   */
+  synchronized boolean mayHaveChangedRuns(int unansweredCount) {
+    return !isDryRun && runCount + unknownCount + unansweredCount > 0;
+  }
+
+  private static boolean isSkipped(JsonNode result) {
     return SKIPPED_CODES.contains(result.path("code").asText())
         || result.path("outcome").asText().equals("unchanged");
   }
 
-  private void addRefusal(String runId, JsonNode result) {
-    refusedCount++;
+  private void addReason(String runId, JsonNode result) {
     String reason = VARIABLE_PART.matcher(result.path("detail").asText()).replaceAll("");
     boolean isListed =
         refusalsByReason.size() < MAX_REASON_COUNT || refusalsByReason.containsKey(reason);
@@ -76,12 +96,13 @@ final class BulkSummary {
   }
 
   synchronized boolean isEmpty() {
-    return runCount + skippedCount + refusedCount == 0;
+    return runCount + skippedCount + refusedCount + unknownCount == 0;
   }
 
   synchronized String describeProgress() {
     return "%d runs %s, %d skipped, %d refused"
-        .formatted(runCount, isDryRun ? "to change" : "changed", skippedCount, refusedCount);
+            .formatted(runCount, isDryRun ? "to change" : "changed", skippedCount, refusedCount)
+        + (unknownCount > 0 ? ", " + unknownCount + " unknown" : "");
   }
 
   synchronized ObjectNode toJson() {
@@ -90,7 +111,8 @@ final class BulkSummary {
             .put("dryRun", isDryRun)
             .put("runCount", runCount)
             .put("skippedCount", skippedCount)
-            .put("refusedCount", refusedCount);
+            .put("refusedCount", refusedCount)
+            .put("unknownCount", unknownCount);
     exampleRunIds.forEach(json.putArray("exampleRunIds")::add);
     json.putArray("refusals")
         .addAll(
@@ -102,12 +124,18 @@ final class BulkSummary {
 
   /** Returns the highest exit status of a refusal in {@code summary}. */
   static int selectExitCode(JsonNode summary) {
-    return summary
-        .path("refusals")
-        .valueStream()
-        .mapToInt(refusal -> new ApiException(refusal).getExitCode())
-        .max()
-        .orElse(ExitCode.OK);
+    int exitCode =
+        summary
+            .path("refusals")
+            .valueStream()
+            .mapToInt(refusal -> new ApiException(refusal).getExitCode())
+            .max()
+            .orElse(ExitCode.OK);
+    boolean mayHaveChanged =
+        !summary.path("dryRun").asBoolean()
+            && summary.path("runCount").asLong() + summary.path("unknownCount").asLong() > 0;
+    // UNAVAILABLE promises that nothing has changed.
+    return exitCode == ExitCode.UNAVAILABLE && mayHaveChanged ? ExitCode.OUTCOME_UNKNOWN : exitCode;
   }
 
   static void printText(JsonNode summary, String countLabel, PrintWriter output) {
@@ -125,8 +153,13 @@ final class BulkSummary {
       output.println(
           "Closed meanwhile, or with nothing to change: " + summary.path("skippedCount"));
     }
+    if (summary.path("unknownCount").asLong() > 0) {
+      output.println("Perhaps changed by an unanswered attempt: " + summary.path("unknownCount"));
+    }
     if (summary.path("refusedCount").asLong() > 0) {
       output.println("Refused: " + summary.path("refusedCount"));
+    }
+    if (!summary.path("refusals").isEmpty()) {
       new Columns()
           .addField("RUNS", "runCount")
           .addField("REASON", "detail")

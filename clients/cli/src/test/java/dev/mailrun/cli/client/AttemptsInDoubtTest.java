@@ -3,6 +3,7 @@ package dev.mailrun.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.common.ExitCode;
 import java.time.Duration;
 import java.util.List;
@@ -27,12 +28,6 @@ final class AttemptsInDoubtTest extends ScriptedServerTestBase {
   void bulkOperationKeepsTheDoubt(String firstCode, boolean failsWholeBatch, boolean isUnknown)
       throws Exception {
     server.createContext(
-        "/v1/runs",
-        exchange -> {
-          boolean hasRun = listingCount.getAndIncrement() == 0;
-          sendJson(exchange, 200, "{\"runs\": [%s]}".formatted(hasRun ? "{\"runId\": \"r\"}" : ""));
-        });
-    server.createContext(
         "/v1/run-batches",
         exchange -> {
           boolean isFirst = attemptCount.getAndIncrement() == 0;
@@ -43,15 +38,27 @@ final class AttemptsInDoubtTest extends ScriptedServerTestBase {
             sendJson(exchange, 200, "{\"results\": [%s]}".formatted(problem));
           }
         });
-    var summary = new BulkSummary(false);
-    try (var client = new ApiClient(List.of(url), "", null)) {
-      ApiRequest reset = ApiRequest.of("POST", "v1", "run-batches", "reset");
-      new BulkOperation(client, reset, _ -> ApiClient.createObject(), 1_000, summary)
-          .execute(List.of(ApiRequest.of("GET", "v1", "runs")), _ -> {});
-    }
 
-    assertThat(BulkSummary.selectExitCode(summary.toJson()))
+    JsonNode summary = resetRuns("{\"runs\": [{\"runId\": \"r\"}]}");
+
+    assertThat(BulkSummary.selectExitCode(summary))
         .isEqualTo(isUnknown ? ExitCode.OUTCOME_UNKNOWN : ExitCode.FAILED);
+    assertThat(summary.path("unknownCount").asInt()).isEqualTo(isUnknown ? 1 : 0);
+    assertThat(summary.path("refusedCount").asInt()).isEqualTo(isUnknown ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"reset, outcome_unknown", "unchanged, failed_precondition"})
+  void bulkOperationThatStopsAfterAChangeIsUnknown(String outcome, String expectedCode) {
+    server.createContext(
+        "/v1/run-batches",
+        exchange ->
+            sendJson(exchange, 200, "{\"results\": [{\"outcome\": \"%s\"}]}".formatted(outcome)));
+
+    assertThatThrownBy(
+            () -> resetRuns("{\"runs\": [{\"runId\": \"r\"}], \"nextPageToken\": \"t\"}"))
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
   }
 
   @ParameterizedTest
@@ -69,6 +76,26 @@ final class AttemptsInDoubtTest extends ScriptedServerTestBase {
     assertThatThrownBy(() -> Polling.retryChange(Duration.ofMinutes(1), Duration.ZERO, change))
         .isInstanceOfSatisfying(
             ApiException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+
+  /** One shard lists {@code firstPage}, and a further page is refused. */
+  private JsonNode resetRuns(String firstPage) throws Exception {
+    server.createContext(
+        "/v1/runs",
+        exchange -> {
+          if (exchange.getRequestURI().toString().contains("pageToken")) {
+            sendJson(exchange, 409, REFUSAL);
+          } else {
+            sendJson(exchange, 200, listingCount.getAndIncrement() == 0 ? firstPage : "{}");
+          }
+        });
+    var summary = new BulkSummary(false);
+    try (var client = new ApiClient(List.of(url), "", null)) {
+      ApiRequest reset = ApiRequest.of("POST", "v1", "run-batches", "reset");
+      new BulkOperation(client, reset, _ -> ApiClient.createObject(), 1_000, summary)
+          .execute(List.of(ApiRequest.of("GET", "v1", "runs")), _ -> {});
+    }
+    return summary.toJson();
   }
 
   private static String formatProblem(int status, String code) {

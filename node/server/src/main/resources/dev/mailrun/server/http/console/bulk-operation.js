@@ -78,6 +78,7 @@ export async function applyBatch({path, runs, createBody, signal}, handleResult)
       } else if (result.code != null && !isRefusalCode(result.code)) {
         runsInDoubt.add(run);
       }
+      result.isInDoubt = runsInDoubt.has(run) && !body.runs[index].dryRun;
       if (isRepeated && isRetryableStatus(result.status)) {
         remaining.push(run);
       } else {

@@ -22,17 +22,21 @@ export class BulkSummary {
   changed = {runCount: 0, runIds: []};
   skippedCount = 0;
   refusedCount = 0;
+  unknownCount = 0;
   #refusalsByReason = new Map();
 
   get totalCount() {
-    return this.changed.runCount + this.skippedCount + this.refusedCount;
+    return this.changed.runCount + this.skippedCount + this.refusedCount + this.unknownCount;
   }
 
   /** Returns whether `result` is a change. A success with a detail is only partial. */
-  addResult(runId, {code, outcome, detail}) {
+  addResult(runId, {code, outcome, detail, isInDoubt}) {
     if (SKIPPED_CODES.includes(code) || outcome === 'unchanged') {
-      this.skippedCount++;
+      this[isInDoubt ? 'unknownCount' : 'skippedCount']++;
       return false;
+    }
+    if (detail != null) {
+      this[isInDoubt && code != null ? 'unknownCount' : 'refusedCount']++;
     }
     const group = detail == null ? this.changed : this.#addRefusal(detail);
     if (++group.runCount <= MAX_EXAMPLE_COUNT) {
@@ -46,6 +50,7 @@ export class BulkSummary {
       `${changedLabel}: ${formatNumber(this.changed.runCount)}`,
       this.skippedCount > 0 && `Skipped: ${formatNumber(this.skippedCount)}`,
       this.refusedCount > 0 && `Refused: ${formatNumber(this.refusedCount)}`,
+      this.unknownCount > 0 && `Perhaps changed: ${formatNumber(this.unknownCount)}`,
     ]
       .filter(Boolean)
       .join('. ');
@@ -63,7 +68,6 @@ export class BulkSummary {
   }
 
   #addRefusal(detail) {
-    this.refusedCount++;
     const refusals = this.#refusalsByReason;
     const text = detail.replace(VARIABLE_PARTS, '');
     const reason = refusals.has(text) || refusals.size < MAX_REASON_COUNT ? text : 'Other reasons';
