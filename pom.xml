@@ -51,6 +51,7 @@
     <published.skip>true</published.skip>
     <published.directory>${project.build.directory}/published</published.directory>
     <boot3.version>3.5.16</boot3.version>
+    <spring6.version>6.2.19</spring6.version>
     <boot4.version>4.2.1</boot4.version>
     <jackson.version>2.23.0</jackson.version>
     <kotlin.version>2.4.21</kotlin.version>

@@ -148,12 +148,6 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: Changed credentials or webhooks are not in effect; see the log}
-      - alert: MailrunWebhookTypeUnlisted
-        expr: >-
-          sum by (instance) (mailrun_webhook_ignored_total{cause="unlisted_type"})
-          > sum by (instance) (mailrun_webhook_ignored_total{cause="unlisted_type"} offset 15m)
-        labels: {severity: warning}
-        annotations: {summary: A webhook has dropped events of an unlisted type; add it to event-types or ignored-types}
       - alert: MailrunWebhookRefused
         expr: sum by (instance) (mailrun_webhook_refused_total) > sum by (instance) (mailrun_webhook_refused_total offset 5m)
         for: 15m

@@ -98,6 +98,9 @@ public final class MailrunAutoConfiguration {
     if (worker.id() != null) {
       builder.workerId(worker.id());
     }
+    if (MailrunBeans.HAS_TRANSACTIONS) {
+      builder.interceptor(new TransactionGuard());
+    }
     beans.findInterceptors().forEach(builder::interceptor);
     List<String> names = workflows.stream().map(WorkflowDefinition::name).toList();
     return new WorkerLifecycle(

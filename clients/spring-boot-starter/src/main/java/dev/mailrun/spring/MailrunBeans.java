@@ -25,6 +25,11 @@ import org.springframework.util.ClassUtils;
 
 /** Finds the application's workflows, interceptors, codec and header sources among its beans. */
 public final class MailrunBeans {
+  static final boolean HAS_TRANSACTIONS =
+      ClassUtils.isPresent(
+          "org.springframework.transaction.support.TransactionSynchronizationManager",
+          MailrunBeans.class.getClassLoader());
+
   private final ListableBeanFactory beanFactory;
 
   MailrunBeans(ListableBeanFactory beanFactory) {
@@ -45,6 +50,9 @@ public final class MailrunBeans {
           bean instanceof WorkflowDefinition<?> definition
               ? definition
               : createDefinition(beanName, bean);
+      if (HAS_TRANSACTIONS) {
+        TransactionGuard.checkHandlerClass(beanName, resolveHandlerClass(workflow.handler()));
+      }
       String otherBeanName = beanNamesByWorkflow.put(workflow.name(), beanName);
       if (otherBeanName != null) {
         throw new BeanCreationException(

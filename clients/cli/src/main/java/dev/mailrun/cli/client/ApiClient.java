@@ -136,6 +136,7 @@ public final class ApiClient implements AutoCloseable {
                   + " (it is a port for the SDK or for peers; use the node's HTTP port, 7420 by default)");
           continue;
         }
+        forgetOrder();
         String hint = url.startsWith("http:") ? " If the node uses TLS, use https." : "";
         String message = "No answer from " + url + ": " + e.getMessage() + "." + hint;
         if (!isRead) {
@@ -168,6 +169,11 @@ public final class ApiClient implements AutoCloseable {
       orderedUrls = rotated;
     }
     return orderedUrls;
+  }
+
+  /** A command that goes on, such as a follower of the feed, must not stay on a node that hangs. */
+  private synchronized void forgetOrder() {
+    orderedUrls = null;
   }
 
   private boolean isResponsive(String url) throws InterruptedException {

@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies an action to the runs of some listings, in paced batches. It repeats a batch whose
- * outcome is unknown, so the action must be idempotent or have preconditions.
+ * Applies an action to the runs of a listing, in paced batches. It repeats a batch whose outcome is
+ * unknown, so the action must be idempotent or have preconditions.
  */
 final class BulkOperation {
   /**
@@ -69,16 +69,13 @@ final class BulkOperation {
   }
 
   /** Returns once every run has a result in the summary. Reports progress each second. */
-  void execute(List<ApiRequest> listings, Consumer<String> progress)
+  void execute(ApiRequest listing, Consumer<String> progress)
       throws IOException, InterruptedException {
     try {
-      for (ApiRequest listing : listings) {
-        ParallelCalls.runForEach(
-            IntStream.range(0, SHARD_COUNT).boxed().toList(),
-            index ->
-                applyToListing(
-                    listing.withParameter("shard", index + "/" + SHARD_COUNT), progress));
-      }
+      ParallelCalls.runForEach(
+          IntStream.range(0, SHARD_COUNT).boxed().toList(),
+          index ->
+              applyToListing(listing.withParameter("shard", index + "/" + SHARD_COUNT), progress));
     } catch (ApiException e) {
       if (!summary.isEmpty()) {
         progress.accept(

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.protocol.PrintableText;
+import dev.mailrun.protocol.TextFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -61,7 +62,7 @@ public final class ChangesCommand extends ClientCommand {
           "--cursor-file excludes --cursor, and --json without --follow");
     }
     if (cursorFile != null && Files.exists(cursorFile)) {
-      cursor = Files.readString(cursorFile, UTF_8).strip();
+      cursor = TextFiles.readText(cursorFile).strip();
     }
     while (true) {
       JsonNode page = readPage(client);

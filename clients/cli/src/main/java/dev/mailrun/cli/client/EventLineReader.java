@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ final class EventLineReader {
 
   /** The levels of a payload, and the event's object. */
   private static final int MAX_DEPTH = 1_001;
+
+  private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
 
   private final InputStream input;
   private final int maxLineBytes;
@@ -78,7 +82,11 @@ final class EventLineReader {
       ended = end < limit;
       position = ended ? end + 1 : end;
     }
-    return line.toByteArray();
+    byte[] bytes = line.toByteArray();
+    // Concatenated files have a mark at the start of any line.
+    return UnsafeByteOperations.unsafeWrap(bytes).startsWith(BYTE_ORDER_MARK)
+        ? Arrays.copyOfRange(bytes, BYTE_ORDER_MARK.size(), bytes.length)
+        : bytes;
   }
 
   /** Returns false for a blank line, and throws for an invalid one. */

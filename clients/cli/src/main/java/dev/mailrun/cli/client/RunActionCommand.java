@@ -15,7 +15,6 @@ import picocli.CommandLine.Parameters;
 
 /** A command that changes one run, or all runs that match a filter. */
 public abstract class RunActionCommand extends ClientCommand {
-  /** In this order, no run that an action moves to another status is listed twice. */
   private static final List<String> OPEN_STATUSES = List.of("cancelling", "running", "parked");
 
   private static final int MAX_RATE = 1_000_000;
@@ -154,7 +153,7 @@ public abstract class RunActionCommand extends ClientCommand {
       ApiRequest request = createRequest("v1", "run-batches");
       var summary = new BulkSummary(dryRun);
       new BulkOperation(client, onlyCounts ? null : request, this::createBody, rate, summary)
-          .execute(filter.createListings(getDefaultStatuses()), this::printNotice);
+          .execute(filter.createListing(getDefaultStatuses()), this::printNotice);
       return summary.toJson();
     }
     if (onlyCounts) {

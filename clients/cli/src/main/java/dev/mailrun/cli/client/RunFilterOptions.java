@@ -82,12 +82,12 @@ final class RunFilterOptions {
     return retryingStep != null;
   }
 
-  /** Returns one listing for the given status, or else for each of {@code defaultStatuses}. */
-  List<ApiRequest> createListings(List<String> defaultStatuses) {
+  /** Returns the listing of the given status, or else of {@code defaultStatuses}. */
+  ApiRequest createListing(List<String> defaultStatuses) {
     ApiRequest listing = addParameters(ApiRequest.of("GET", "v1", "runs"));
     return status != null
-        ? List.of(listing)
-        : defaultStatuses.stream().map(name -> listing.withParameter("status", name)).toList();
+        ? listing
+        : listing.withParameter("status", String.join(",", defaultStatuses));
   }
 
   /** Returns {@code request} with the filter as its query parameters. */

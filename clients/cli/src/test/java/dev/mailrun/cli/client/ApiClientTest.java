@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +77,43 @@ class ApiClientTest extends ScriptedServerTestBase {
               failure -> assertThat(failure.getCode()).isEqualTo(ApiException.OUTCOME_UNKNOWN))
           .hasMessageContaining("timed out after 2 s");
     }
+  }
+
+  @Test
+  void bulkCommandListsAllOpenStatusesTogether() {
+    var queries = new CopyOnWriteArrayList<String>();
+    server.createContext(
+        "/v1/runs",
+        exchange -> {
+          queries.add(exchange.getRequestURI().getQuery());
+          sendJson(exchange, 200, "{}");
+        });
+
+    TestCluster.runInProcess("terminate", "--all", "--url=" + url);
+
+    assertThat(queries).isNotEmpty().allMatch(query -> query.contains("cancelling,running,parked"));
+  }
+
+  @Test
+  void nodeThatBeginsToHangGetsNoFurtherRequest() throws Exception {
+    var requestCount = new AtomicInteger();
+    server.createContext(
+        "/first/health",
+        exchange -> {
+          if (requestCount.get() == 0) {
+            sendJson(exchange, 200, "{}");
+          }
+        });
+    server.createContext("/first/v1", _ -> requestCount.incrementAndGet());
+    server.createContext("/second", exchange -> sendJson(exchange, 200, "{}"));
+    List<String> urls = List.of(url + "/first", url + "/second");
+
+    try (var client = new ApiClient(HttpClient.newHttpClient(), urls, "", Duration.ofSeconds(2))) {
+      client.call(ApiRequest.of("GET", "v1", "changes"));
+      client.call(ApiRequest.of("GET", "v1", "changes"));
+    }
+
+    assertThat(requestCount).hasValueLessThan(2);
   }
 
   @Test

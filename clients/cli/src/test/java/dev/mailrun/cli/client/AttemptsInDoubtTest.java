@@ -93,7 +93,7 @@ final class AttemptsInDoubtTest extends ScriptedServerTestBase {
     try (var client = new ApiClient(List.of(url), "", null)) {
       ApiRequest reset = ApiRequest.of("POST", "v1", "run-batches", "reset");
       new BulkOperation(client, reset, _ -> ApiClient.createObject(), 1_000, summary)
-          .execute(List.of(ApiRequest.of("GET", "v1", "runs")), _ -> {});
+          .execute(ApiRequest.of("GET", "v1", "runs"), _ -> {});
     }
     return summary.toJson();
   }

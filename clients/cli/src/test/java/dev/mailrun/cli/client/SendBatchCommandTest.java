@@ -22,6 +22,7 @@ class SendBatchCommandTest extends ScriptedServerTestBase {
   /**
    * Sends 1,001 events, of which 998 and 999 get status 503 and {@code code} in the first batch.
    */
+  /** The file has a byte order mark and CRLF, as Windows PowerShell writes it. */
   private TestInstallation.Result sendEvents(String code) throws IOException {
     server.createContext(
         "/v1/events",
@@ -40,7 +41,8 @@ class SendBatchCommandTest extends ScriptedServerTestBase {
         });
     List<String> lines =
         IntStream.rangeClosed(0, 1_000).mapToObj("{\"referenceId\":\"%d\"}"::formatted).toList();
-    Path file = Files.write(directory.resolve("events.jsonl"), lines);
+    Path file =
+        Files.writeString(directory.resolve("events.jsonl"), "\uFEFF" + String.join("\r\n", lines));
     return TestCluster.runInProcess("send-batch", file.toString(), "--url=" + url);
   }
 

@@ -34,6 +34,10 @@ public final class ListRunsHandler extends ListingHandler {
     ListRuns filter = Queries.getRunFilter(query);
     checkText("workflow", filter.getWorkflow(), Limits.MAX_NAME_BYTES);
     check(filter.getStatus() != RunStatus.UNRECOGNIZED, "status is not a known run status");
+    check(
+        filter.getStatusesCount() < RunStatus.values().length
+            && !filter.getStatusesList().contains(RunStatus.UNRECOGNIZED),
+        "statuses must be distinct, known run statuses");
     LabelChecks.checkFilterLabels(filter.getLabelsList());
     checkText("prefix", filter.getPrefix(), Limits.MAX_NAME_BYTES);
     checkText("waitingFor", filter.getWaitingFor(), Limits.MAX_NAME_BYTES);

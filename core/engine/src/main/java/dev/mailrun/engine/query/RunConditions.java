@@ -30,10 +30,13 @@ record RunConditions(ListRuns filter, ScanBudget budget) {
     if (!filter.getFailureType().isEmpty()) {
       statuses.removeAll(List.of(RUN_STATUS_RUNNING, RUN_STATUS_COMPLETED));
     }
-    if (filter.getStatusValue() != 0) {
-      statuses.retainAll(List.of(filter.getStatus()));
-    }
+    statuses.removeIf(status -> !matchesStatus(filter, status));
     return statuses;
+  }
+
+  private static boolean matchesStatus(ListRuns filter, RunStatus status) {
+    return (filter.getStatusValue() == 0 || filter.getStatus() == status)
+        && (filter.getStatusesCount() == 0 || filter.getStatusesList().contains(status));
   }
 
   private static boolean selectsClosedRuns(ListRuns filter) {
@@ -56,7 +59,7 @@ record RunConditions(ListRuns filter, ScanBudget budget) {
   }
 
   boolean matchesRun(Run run, RunDescription description) {
-    return (filter.getStatusValue() == 0 || description.getStatus() == filter.getStatus())
+    return matchesStatus(filter, description.getStatus())
         && description.getWorkflow().startsWith(filter.getPrefix())
         && (filter.getWorkflow().isEmpty()
             || description.getWorkflow().equals(filter.getWorkflow()))

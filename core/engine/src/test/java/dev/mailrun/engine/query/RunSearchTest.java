@@ -196,7 +196,11 @@ class RunSearchTest {
   /** The result reads {@code filter}, in which a later condition may replace this one. */
   private Predicate<RunDescription> addRandomCondition(ListRuns.Builder filter) {
     long time = TestPartition.START_TIME + random.nextInt(2300);
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(10)) {
+      case 9 -> {
+        filter.addStatusesValue(1 + random.nextInt(3)).addStatusesValue(4 + random.nextInt(3));
+        yield run -> filter.getStatusesList().contains(run.getStatus());
+      }
       case 0 -> {
         filter.setStatusValue(1 + random.nextInt(6));
         yield run -> run.getStatus() == filter.getStatus();

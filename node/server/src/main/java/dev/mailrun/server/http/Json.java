@@ -124,10 +124,19 @@ public final class Json {
     }
   }
 
+  /** Returns whether the value at {@code pointer} is a number with a fraction or an exponent. */
+  static boolean hasFloat(String document, JsonPointer pointer) {
+    return findToken(document, pointer) == JsonToken.VALUE_NUMBER_FLOAT;
+  }
+
   /** Returns whether {@code document} has a value of any type at {@code pointer}. */
   static boolean hasValue(String document, JsonPointer pointer) {
+    return findToken(document, pointer) != null;
+  }
+
+  private static @Nullable JsonToken findToken(String document, JsonPointer pointer) {
     try (JsonParser parser = createParser(document)) {
-      return seekValue(parser, pointer) != null;
+      return seekValue(parser, pointer);
     } catch (IOException e) {
       throw describeSyntaxError(e);
     }

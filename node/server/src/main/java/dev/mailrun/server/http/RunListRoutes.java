@@ -133,10 +133,15 @@ final class RunListRoutes {
     ListRuns.Builder filter = ListRuns.newBuilder().setOverdue(exchange.getQueryFlag("overdue"));
     String status = exchange.getQueryParameter("status");
     if (status != null) {
-      if (!STATUS_NAMES.contains(status)) {
+      List<String> names = List.of(status.split(",", -1));
+      if (!STATUS_NAMES.containsAll(names)) {
         throw Problem.invalidArgument("status is \"" + status + "\"; expected " + STATUS_NAMES);
       }
-      filter.setStatus(parseStatus(status));
+      if (names.size() == 1) {
+        filter.setStatus(parseStatus(status));
+      } else {
+        filter.addAllStatuses(names.stream().distinct().map(RunListRoutes::parseStatus).toList());
+      }
     }
     filter.addAllLabels(LabelParser.parseLabels(exchange.getQueryValues("label")));
     parseName(exchange, "workflow", filter::setWorkflow);

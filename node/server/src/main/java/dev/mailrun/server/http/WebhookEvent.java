@@ -18,8 +18,6 @@ sealed interface WebhookEvent {
     /** It matches {@code ping-pointer}. */
     PING,
     /** Its type is in {@code ignored-types}. */
-    IGNORED_TYPE,
-    /** Its type is not in {@code event-types}, and {@code ignored-types} is not set. */
-    UNLISTED_TYPE
+    IGNORED_TYPE
   }
 }

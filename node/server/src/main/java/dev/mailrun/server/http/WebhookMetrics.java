@@ -20,7 +20,7 @@ final class WebhookMetrics {
   WebhookMetrics(MeterRegistry registry) {
     this.registry = registry;
     // These series stay at 0, so that a sum exists before its first increase.
-    getIgnoredCounter("", WebhookEvent.IgnoreCause.UNLISTED_TYPE, "");
+    getIgnoredCounter("", WebhookEvent.IgnoreCause.IGNORED_TYPE, "");
     getRefusedCounter("", "");
   }
 

@@ -2,6 +2,7 @@ package dev.mailrun.server.http;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Limits;
@@ -75,9 +76,6 @@ final class WebhookReader {
     }
     String name = webhook.findEventName(type);
     if (name == null) {
-      if (webhook.ignoredTypes().isEmpty()) {
-        return new WebhookEvent.Ignored(IgnoreCause.UNLISTED_TYPE, type);
-      }
       throw Problem.invalidArgument(
           "The type \"%s\" is in neither event-types nor ignored-types"
               .formatted(Utf8.checkName(type, "The type")));
@@ -89,6 +87,14 @@ final class WebhookReader {
         return requirePing(event, webhook.receiver(), setting);
       }
       throw Problem.invalidArgument(describeMissingValue(webhook.receiver(), setting));
+    }
+    if (webhook.key() != null
+        && webhook.receiver() instanceof Webhook.BodyField field
+        && Json.hasFloat(event, field.pointer())) {
+      // A buffering key would queue the event under a spelling that no run claims.
+      throw Problem.invalidArgument(
+          "The key at %s is a number with a fraction or an exponent; send a string or an integer"
+              .formatted(field.pointer()));
     }
     String referenceId = findValue(event, index, webhook.referenceId());
     if (referenceId == null) {
@@ -146,8 +152,8 @@ final class WebhookReader {
   }
 
   /**
-   * Only the first send to a run starts it. Each send with a start needs a log entry of its own, so
-   * a long array for one run would exceed the request timeout, in every retry too.
+   * Only the first valid send to a run starts it. Each send with a start needs a log entry of its
+   * own, so a long array for one run would exceed the request timeout, in every retry too.
    */
   private Command createCommand(String receiver, SendEvent.Builder send) {
     Webhook.KeyOptions key = webhook.key();
@@ -157,7 +163,11 @@ final class WebhookReader {
       return SendRoutes.addressKey(fullKey, key.buffer()).apply(send);
     }
     String runId = Utf8.checkName(receiver, "The run ID");
-    boolean startsRun = webhook.startWorkflow() != null && startedRunIds.add(runId);
-    return SendRoutes.addressRun(runId, startsRun ? webhook.startWorkflow() : null).apply(send);
+    String workflow = startedRunIds.contains(runId) ? null : webhook.startWorkflow();
+    Command command = SendRoutes.addressRun(runId, workflow).apply(send);
+    if (workflow != null && CommandHandlers.validateCommand(command) == null) {
+      startedRunIds.add(runId);
+    }
+    return command;
   }
 }

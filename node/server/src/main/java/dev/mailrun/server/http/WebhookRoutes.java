@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The route for senders that authenticate with a signature instead of a token. They read only the
@@ -86,10 +87,11 @@ final class WebhookRoutes {
               exchange.guard(
                   result -> {
                     var answer = new SendAnswer(result, send.referenceId(), false);
-                    if (!answer.isStored()) {
-                      metrics.countRefusal(webhook, answer.createProblem());
+                    Problem problem = findProblem(answer);
+                    if (problem != null) {
+                      metrics.countRefusal(webhook, problem);
                     }
-                    exchange.respond(answer.toResponse());
+                    exchange.respond(problem == null ? answer.toResponse() : problem.toResponse());
                   }));
     }
   }
@@ -129,10 +131,11 @@ final class WebhookRoutes {
         }
         case WebhookEvent.Send send -> {
           var answer = new SendAnswer(results.next(), send.referenceId(), false);
-          if (!answer.isStored()) {
-            problems.add(answer.createProblem());
+          Problem problem = findProblem(answer);
+          if (problem != null) {
+            problems.add(problem);
           }
-          writers.add(answer::writeBatchResult);
+          writers.add(problem == null ? answer::writeBatchResult : problem::writeFields);
         }
       }
     }
@@ -142,6 +145,20 @@ final class WebhookRoutes {
     return problems.isEmpty()
         ? Response.json(HttpResponseStatus.OK, resultList)
         : summarizeProblems(problems, events.size()).toResponse(resultList);
+  }
+
+  /** A conflict may be another event with the same ID, which a 2xx would make its sender drop. */
+  private static @Nullable Problem findProblem(SendAnswer answer) {
+    if (!answer.isStored()) {
+      return answer.createProblem();
+    }
+    return answer.result().getConflict()
+        ? new Problem(
+                HttpResponseStatus.CONFLICT,
+                "reference_conflict",
+                "An event with this reference ID and another name or payload is stored, so this one is not")
+            .withMember("referenceId", answer.referenceId())
+        : null;
   }
 
   /** A retryable status takes precedence, because some senders do not retry a 4xx. */

@@ -85,6 +85,11 @@ public final class CredentialsDirectory {
   public void addToken(String name, Set<Permission> permissions, @Nullable String prefix)
       throws IOException {
     TokenTable.checkPrefix(prefix, permissions);
+    if (prefix != null && Character.isLetterOrDigit(prefix.codePointBefore(prefix.length()))) {
+      throw new IllegalArgumentException(
+          "The prefix '%1$s' would also match '%1$s2/'; end it with a separator, as in '%1$s/'"
+              .formatted(prefix));
+    }
     if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")) {
       throw new IllegalArgumentException(
           "The token name '" + name + "' must have 1 to 64 letters, digits, '_', '.' or '-'");

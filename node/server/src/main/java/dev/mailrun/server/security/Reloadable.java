@@ -77,10 +77,11 @@ public final class Reloadable<T> implements Supplier<T> {
   }
 
   private void reloadValue() throws IOException {
-    int emptyIndex = polledContents.indexOf(ByteString.EMPTY);
-    if (emptyIndex >= 0) {
-      throw new IOException(
-          files.get(emptyIndex) + " has 0 bytes; to remove all entries, leave a comment line");
+    for (int index = 0; index < files.size(); index++) {
+      if (polledContents.get(index).toStringUtf8().matches("[\\s\\p{Z}\\p{C}]*")) {
+        throw new IOException(
+            files.get(index) + " is blank; to remove all entries, leave a comment line");
+      }
     }
     T loaded = loader.loadValue();
     if (readContents().equals(polledContents)) {

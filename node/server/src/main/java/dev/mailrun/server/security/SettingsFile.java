@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Reads a UTF-8 file of {@code name = value} lines and {@code #} comment lines. Unlike {@link
@@ -18,6 +19,10 @@ public final class SettingsFile {
 
   /** Text that was copied from a web page has these in place of spaces. */
   private static final String NO_BREAK_SPACE = "\u00A0";
+
+  /** The quotes, assignments, comments, terminators and variables of other formats. */
+  private static final Pattern FOREIGN_SYNTAX =
+      Pattern.compile("^(['`\\p{Pi}\\p{Pf}\u201E]|[=>]\\s)|\\s(;|//)|;$|\\$\\{");
 
   /** One setting and its origin. */
   public record Entry(Path file, int lineNumber, String name, String value) {
@@ -55,6 +60,10 @@ public final class SettingsFile {
       }
       if (!quoted && text.startsWith("\"")) {
         throw entry.createError("a quoted value has one pair of double quotes, around all of it");
+      }
+      if (!quoted && FOREIGN_SYNTAX.matcher(text).find()) {
+        throw entry.createError(
+            "the value has quotes, a comment, a semicolon or a variable of another format; remove that, or put the value in double quotes to use it as it is");
       }
       entries.add(entry);
     }

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * so an unsalted fast hash cannot be reversed, and the duration of a lookup reveals nothing useful.
  *
  * <p>The file has one line for each token: {@code NAME = sha256:HASH [prefix=PREFIX] RIGHT,RIGHT}.
- * The rights come last, so that a truncated line grants no more than the whole one. Release 0.3.0
- * reads a prefix as an unknown right, and refuses the file.
+ * The rights come last, so that a truncated line grants no more than the whole one.
  */
 public final class TokenTable implements Authorizer {
   private static final int TOKEN_BYTES = 32;
@@ -36,7 +35,8 @@ public final class TokenTable implements Authorizer {
       Pattern.compile("sha256:([0-9a-f]{64})\\s+(?:prefix=(\\S*)\\s+)?(.+)");
 
   /** The ID of a follow-up run keeps the first 120 characters of its predecessor's. */
-  private static final Pattern PREFIX = Pattern.compile("[^\\p{Z}\\p{C}]{1,64}");
+  private static final Pattern PREFIX =
+      Pattern.compile("(?![\"'`\\p{Pi}\\p{Pf}])[^\\p{Z}\\p{C}]{1,64}");
 
   /** Every HTTP request hashes a token, and creating a digest takes longer than using it. */
   private static final ThreadLocal<MessageDigest> DIGESTS =
@@ -63,8 +63,12 @@ public final class TokenTable implements Authorizer {
         Set<Permission> permissions = parsePermissions(matcher.group(3));
         String prefix = matcher.group(2);
         checkPrefix(prefix, permissions);
-        grants.put(
-            matcher.group(1), createGrant(entry.name(), permissions, prefix == null ? "" : prefix));
+        Grant grant = createGrant(entry.name(), permissions, prefix == null ? "" : prefix);
+        Grant earlier = grants.put(matcher.group(1), grant);
+        if (earlier != null) {
+          throw new IllegalArgumentException(
+              "the token '" + earlier.name() + "' has this hash too");
+        }
       } catch (IllegalArgumentException e) {
         throw entry.createError(String.valueOf(e.getMessage()));
       }
@@ -119,7 +123,7 @@ public final class TokenTable implements Authorizer {
     }
     if (!PREFIX.matcher(prefix).matches()) {
       throw new IllegalArgumentException(
-          "A prefix must have 1 to 64 characters, without spaces or control characters");
+          "A prefix must have 1 to 64 characters, without quotes around them, spaces or control characters");
     }
     if (permissions.contains(Permission.ADMIN) || permissions.contains(Permission.METRICS)) {
       throw new IllegalArgumentException(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     null if the body is one event
  * @param receiver the run ID, or with {@code key} the end of the key
  * @param eventNamesByType the types to accept; if empty, every type is accepted as its own name
- * @param ignoredTypes the types to ignore; if empty, those that {@code eventNamesByType} omits
+ * @param ignoredTypes the types that get a 2xx without being stored
  * @param pingPointer a field that only pings have, or null
  * @param startWorkflow the workflow to start if the run does not exist, or null
  * @param prefix confines the webhook like the prefix of a token, or is empty

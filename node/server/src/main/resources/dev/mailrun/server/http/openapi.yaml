@@ -1235,8 +1235,9 @@ components:
     statusFilter:
       name: status
       in: query
-      description: Only runs with this status.
-      schema: {$ref: "#/components/schemas/RunStatus"}
+      description: Only runs with one of these statuses, separated by commas.
+      explode: false
+      schema: {type: array, items: {$ref: "#/components/schemas/RunStatus"}}
     workflowFilter:
       name: workflow
       in: query

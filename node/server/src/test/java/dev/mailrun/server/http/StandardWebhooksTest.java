@@ -1,11 +1,13 @@
 package dev.mailrun.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HeaderMaps;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
@@ -116,7 +118,7 @@ class StandardWebhooksTest {
           ping-pointer = /hook | {"order": 1} | 400 invalid_argument | code="invalid_argument"
           ping-pointer = /hook | {"hook": 1, "type": "paid"} | 400 invalid_argument | code="invalid_argument"
           ignored-types = test | {"type": "test"} | 200 ignored | cause="ignored_type",type="test"
-          event-types = payed | {"type": "paid", "order": 1} | 200 ignored | cause="unlisted_type",type="paid"
+          event-types = payed | {"type": "paid", "order": 1} | 400 invalid_argument | code="invalid_argument"
           event-types = payed;ignored-types = test | {"type": "paid", "order": 1} | 400 invalid_argument | code="invalid_argument"
           events-pointer = /list | {"hook": 1} | 400 invalid_argument | code="invalid_argument"
           events-pointer = /list;ping-pointer = /hook | {"hook": 1} | 200 | cause="ping",type=""
@@ -158,9 +160,47 @@ class StandardWebhooksTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 409 reference_conflict", "true, 409 partial_failure"})
+  void otherEventWithAKnownReferenceIdGetsNoSuccess(boolean isArray, String expectedSummary)
+      throws Exception {
+    try (var harness = startHarness(isArray ? ARRAY_SETTINGS : SETTINGS)) {
+      harness.commandResult =
+          CommandResult.newBuilder()
+              .setCode(ResultCode.RESULT_CODE_DUPLICATE)
+              .setConflict(true)
+              .build();
+
+      assertThat(postBody(harness, isArray ? "[" + EVENT + "]" : EVENT).summary())
+          .isEqualTo(expectedSummary);
+    }
+  }
+
+  @Test
+  void invalidElementLeavesTheStartToTheNextOne() throws Exception {
+    try (var harness = startHarness(ARRAY_SETTINGS + "shop.start-workflow = shipment")) {
+      postBody(
+          harness,
+          List.of(createEvent("order-1", Limits.CHILD_EVENT_PREFIX + "x"), EVENT).toString());
+
+      assertThat(harness.commands.getLast().getSend().hasStart()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, 202", "17.0, 400", "1e3, 400", "\"17.0\", 202"})
+  void numericKeyMustBeAnInteger(String key, int expectedStatus) throws Exception {
+    try (var harness = startHarness(SETTINGS.replace("run-id-pointer", "key-pointer"))) {
+      String body = "{\"type\": \"paid\", \"order\": " + key + "}";
+
+      assertThat(postBody(harness, body).status()).isEqualTo(expectedStatus);
+    }
+  }
+
   @Test
   void numberOfTypeLabelsIsBounded() throws Exception {
-    try (var harness = startHarness(ARRAY_SETTINGS + "shop.event-types = paid")) {
+    String types = IntStream.range(0, 150).mapToObj(index -> "t" + index).collect(joining(","));
+    try (var harness = startHarness(ARRAY_SETTINGS + "shop.ignored-types = " + types)) {
       postBody(
           harness,
           IntStream.range(0, 150)

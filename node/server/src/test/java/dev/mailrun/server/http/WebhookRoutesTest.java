@@ -100,7 +100,7 @@ class WebhookRoutesTest {
       value = {
         "refund, payment -> paid | 202 | paid",
         "payment | 202 | payment",
-        "payment_succeeded -> payment | 200 |"
+        "payment_succeeded -> payment | 400 |"
       })
   void eventTypesAreFilteredAndMapped(String types, int expectedStatus, String expectedName)
       throws Exception {

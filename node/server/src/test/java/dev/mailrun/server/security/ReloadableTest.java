@@ -1,6 +1,7 @@
 package dev.mailrun.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.server.environment.Grant;
@@ -67,7 +68,15 @@ class ReloadableTest {
     String line = "a = sha256:" + "0".repeat(64);
 
     for (String content :
-        List.of("", "admin = sha256:12", line + " prefix=eu/ admin", line + " prefix= read")) {
+        List.of(
+            "",
+            "\n",
+            "\uFEFF \r\n",
+            line + " prefix=eu/ read\n" + line.replace("a =", "b =") + " read",
+            line + " prefix=\"eu/\" read",
+            "admin = sha256:12",
+            line + " prefix=eu/ admin",
+            line + " prefix= read")) {
       Files.writeString(file, content);
       pollFiles(security, 2);
       assertThat(security.sources()).as(content).filteredOn(Reloadable::hasError).hasSize(1);
@@ -81,6 +90,12 @@ class ReloadableTest {
     assertThat(security.sources()).anyMatch(Reloadable::hasError);
     assertThat(security.authorizer().getVersion()).isZero();
     assertThat(getGrant(security, "admin").name()).isEqualTo("admin");
+  }
+
+  @Test
+  void prefixWithoutASeparatorIsRefused() {
+    assertThatThrownBy(() -> credentials.addToken("eu", Set.of(Permission.SEND), "eu"))
+        .hasMessageContaining("'eu/'");
   }
 
   @Test

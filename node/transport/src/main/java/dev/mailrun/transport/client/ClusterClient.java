@@ -325,6 +325,10 @@ public final class ClusterClient {
     return retentionMillis == 0 ? Long.MAX_VALUE : retentionMillis;
   }
 
+  void onMapChange() {
+    sequencer.forgetRoutes();
+  }
+
   private long computeDeadline(long timeoutNanos) {
     return loop.getNanoTime() + Math.clamp(timeoutNanos, 0, MAX_TIMEOUT_NANOS);
   }

@@ -29,6 +29,10 @@ final class KeyRouteCache {
     }
   }
 
+  void clear() {
+    routesByRecordId.clear();
+  }
+
   void removeRoute(String recordId) {
     routesByRecordId.remove(recordId);
   }

@@ -331,6 +331,7 @@ final class Router implements NodeConnection.Listener {
     }
     var newTable = new RoutingTable(map);
     table = newTable;
+    client.onMapChange();
     waitingOperations.forEach(this::dispatch);
     mapListeners.forEach(listener -> listener.accept(newTable));
   }

@@ -120,6 +120,11 @@ final class SendSequencer {
     this.starter = starter;
   }
 
+  /** A restore, fork or recovery can repeat a claim, which makes an outdated route look valid. */
+  void forgetRoutes() {
+    routes.clear();
+  }
+
   int countSends(String runId) {
     ArrayDeque<Send> queue = queuesByRunId.get(runId);
     return queue == null ? 0 : queue.size();

@@ -281,9 +281,8 @@ class SendSequencerTest {
     assertThat(acceptedIndexes).containsExactly(0, 1, 2);
   }
 
-  @Test
-  void denialOnACachedRouteIsRepeatedOnACurrentOne() {
-    var holderId = new AtomicReference<>("legacy-1");
+  /** Answers lookups with {@code holderId}, and returns a send to the key. */
+  private Command.Builder serveKey(AtomicReference<String> holderId) {
     leader.responder =
         request -> {
           if (!request.hasQuery()) {
@@ -303,6 +302,26 @@ class SendSequencerTest {
         };
     Command.Builder send = createSend(Keys.formatRecordId("eu/7"), 0, "a").toBuilder();
     send.getSendBuilder().getKeyBuilder().setKey("eu/7");
+    return send;
+  }
+
+  @Test
+  void newMapEndsTheCachedRoutes() {
+    Command.Builder send = serveKey(new AtomicReference<>("eu/order-17"));
+    submitBatch(send.build());
+    cluster.advanceMillis(100);
+
+    client.updateMap(cluster.map.toBuilder().setVersion(99).build());
+    submitBatch(send.build());
+    cluster.advanceMillis(100);
+
+    assertThat(leader.requests).filteredOn(Request::hasQuery).hasSize(2);
+  }
+
+  @Test
+  void denialOnACachedRouteIsRepeatedOnACurrentOne() {
+    var holderId = new AtomicReference<>("legacy-1");
+    Command.Builder send = serveKey(holderId);
 
     for (String runId : List.of("legacy-1", "legacy-1", "eu/order-17")) {
       holderId.set(runId);

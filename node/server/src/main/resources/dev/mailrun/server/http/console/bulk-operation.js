@@ -11,10 +11,10 @@ const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 3000;
 
 /**
- * Passes each page of the runs that match one of `queries` to `handlePage`, at up to `rate` runs a
+ * Passes each page of the runs that match the query `listing` to `handlePage`, at up to `rate` runs a
  * second. After `signal` aborts or a call fails, it only waits for the calls in progress.
  */
-export async function visitRuns({queries, rate = Infinity, signal}, handlePage) {
+export async function visitRuns({listing, rate = Infinity, signal}, handlePage) {
   const pageSize =
     rate === Infinity ? MAX_PAGE_SIZE : Math.min(Math.ceil(rate / 10), MAX_BATCH_SIZE);
   const failure = new AbortController();
@@ -36,15 +36,13 @@ export async function visitRuns({queries, rate = Infinity, signal}, handlePage) 
     }
   }
 
-  for (const query of queries) {
-    await Promise.all(
-      Array.from({length: SHARD_COUNT}, (_, index) =>
-        visitShard({...query, shard: `${index}/${SHARD_COUNT}`}).catch((error) =>
-          failure.abort(error),
-        ),
+  await Promise.all(
+    Array.from({length: SHARD_COUNT}, (_, index) =>
+      visitShard({...listing, shard: `${index}/${SHARD_COUNT}`}).catch((error) =>
+        failure.abort(error),
       ),
-    );
-  }
+    ),
+  );
   failure.signal.throwIfAborted();
 }
 

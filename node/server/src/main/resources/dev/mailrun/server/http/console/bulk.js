@@ -103,7 +103,7 @@ export function createBulkActions(query, reload) {
 
 function openBulkDialog(action, query, reload) {
   const statuses = query.status ? [query.status] : action.getDefaultStatuses(query);
-  const queries = statuses.map((status) => ({...query, status}));
+  const listing = {...query, status: statuses.join(',')};
   const rate = {type: 'number', min: 1, value: DEFAULT_RATE, required: true};
   openDryRunDialog(
     {
@@ -114,7 +114,7 @@ function openBulkDialog(action, query, reload) {
         ...action.createFields(),
         createInput('Runs a second', 'rate', rate),
       ],
-      startDryRun: (values, steps) => offerAction({action, queries, values}, steps),
+      startDryRun: (values, steps) => offerAction({action, listing, values}, steps),
     },
     reload,
   );
@@ -122,9 +122,9 @@ function openBulkDialog(action, query, reload) {
 
 /** A forced dry run takes only `reviewedKeys`, the runs whose refusals the user has seen. */
 async function offerAction(operation, steps) {
-  const {action, queries, values, reviewedKeys} = operation;
+  const {action, listing, values, reviewedKeys} = operation;
   const summary = new BulkSummary();
-  const listedKeys = new Set();
+  let listedCount = 0;
   const selectedKeys = new Set();
   const forcibleKeys = new Set();
   const addResult = (run, result) => {
@@ -135,18 +135,15 @@ async function offerAction(operation, steps) {
     }
   };
   const checkPage = async (listedRuns, signal) => {
-    // A run is listed twice if its status changes in between.
-    const runs = listedRuns.filter((run) => {
-      const key = getRunKey(run);
-      return (reviewedKeys?.has(key) ?? true) && !listedKeys.has(key) && listedKeys.add(key);
-    });
+    const runs = listedRuns.filter((run) => reviewedKeys?.has(getRunKey(run)) ?? true);
+    listedCount += runs.length;
     if (action.hasDryRun) {
       const createBody = (run) => ({...action.createBody(values, run), dryRun: true});
       await applyBatch({path: action.path, runs, createBody, signal}, addResult);
     } else {
       runs.forEach((run) => addResult(run, {}));
     }
-    if (listedKeys.size > MAX_RUN_COUNT) {
+    if (listedCount > MAX_RUN_COUNT) {
       throw new Error(
         `Over ${formatNumber(MAX_RUN_COUNT)} runs match. Narrow the search, or use the command line.`,
       );
@@ -154,7 +151,7 @@ async function offerAction(operation, steps) {
   };
   const label = `${values.force ? 'Forced dry run' : 'Dry run'}. Runs that would change`;
   const rate = action.hasDryRun ? DEFAULT_RATE : undefined;
-  if (!(await showProgress({queries, rate, summary, label}, checkPage, steps))) {
+  if (!(await showProgress({listing, rate, summary, label}, checkPage, steps))) {
     return;
   }
   if (selectedKeys.size > 0) {
@@ -183,7 +180,7 @@ async function offerAction(operation, steps) {
  * Changes the runs that the dry run has selected and that still match. The second listing spares a
  * run that has gone on while the dialog was open, such as an order that was paid.
  */
-async function applyAction({action, queries, values}, selectedKeys, steps) {
+async function applyAction({action, listing, values}, selectedKeys, steps) {
   const summary = new BulkSummary();
   const runCount = selectedKeys.size;
   const createBody = (run) => action.createBody(values, run);
@@ -195,7 +192,7 @@ async function applyAction({action, queries, values}, selectedKeys, steps) {
   };
   const rate = Number(values.rate);
   const label = 'Changed runs';
-  if (await showProgress({queries, rate, summary, label, runCount}, changePage, steps)) {
+  if (await showProgress({listing, rate, summary, label, runCount}, changePage, steps)) {
     if (selectedKeys.size > 0) {
       const text = `No longer matching, and unchanged: ${formatNumber(selectedKeys.size)}`;
       steps.output.append(createElement('p', {}, text));
@@ -206,7 +203,7 @@ async function applyAction({action, queries, values}, selectedKeys, steps) {
 }
 
 /** Visits the runs while it shows `summary` and a Stop button. Returns whether it reached the end. */
-async function showProgress({queries, rate, summary, label, runCount}, handlePage, steps) {
+async function showProgress({listing, rate, summary, label, runCount}, handlePage, steps) {
   const stop = new AbortController();
   const signal = AbortSignal.any([stop.signal, steps.signal]);
   const counts = createElement('p', {}, summary.describeCounts(label));
@@ -221,7 +218,7 @@ async function showProgress({queries, rate, summary, label, runCount}, handlePag
   section.scrollIntoView({block: 'nearest'});
   let isComplete = false;
   try {
-    await visitRuns({queries, rate, signal}, async (runs, pageSignal) => {
+    await visitRuns({listing, rate, signal}, async (runs, pageSignal) => {
       await handlePage(runs, pageSignal);
       counts.textContent = summary.describeCounts(label);
       if (runCount) {
