@@ -3,6 +3,7 @@
 import itertools
 import json
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
@@ -190,3 +191,14 @@ def test_client_reads_binary_and_erased_values(client: Client, start_run: Runner
     assert client.describe(run_id).erased_at is not None
     with pytest.raises(mailrun.PayloadDecodeError, match="erased"):
         client.await_result(run_id, object, timeout=TIMEOUT)
+
+
+def test_closed_mailbox_spans_several_frames(client: Client, run_id: str) -> None:
+    def close_mailbox(context: WorkflowContext) -> list[int]:
+        return [event.sequence for event in context.close_mailbox()]
+
+    worker = start_uncached_run(client, run_id, close_mailbox)
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda _: client.send(run_id, SIGNAL, None), range(1001)))
+    with worker:
+        assert client.await_result(run_id, list, timeout=TIMEOUT) == list(range(1, 1002))

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from conformance import send_request
-from worker_support import TIMEOUT, Runner, start_script
+from worker_support import TIMEOUT, Runner, await_state, start_script
 
 import mailrun
 from mailrun import Client, EventKey, Step, StepContext, StepOptions, TerminalError, WorkflowContext
@@ -207,3 +207,29 @@ def test_stopped_executor_uses_no_attempt(monkeypatch: pytest.MonkeyPatch) -> No
     monkeypatch.setattr("mailrun._outcomes.is_interpreter_stopping", lambda: True)
     assert format_failure(error)["kind"] == "fatal"
     assert format_failure(RuntimeError())["kind"] == "exception"
+
+
+def test_fatal_error_keeps_the_result_of_a_parallel_step(client: Client, start_run: Runner) -> None:
+    executions = []
+
+    def exit_once(step: StepContext) -> int:
+        executions.append(step.step_name)
+        if step.step_name == "b" and executions.count("b") == 1:
+            raise SystemExit
+        return step.attempt
+
+    run_id = start_run(lambda context: context.parallel([Step(n, int, exit_once) for n in "ab"]))
+    assert client.await_result(run_id, list, timeout=TIMEOUT) == [1, 1]
+    assert sorted(executions) == ["a", "b", "b"]
+
+
+def test_event_that_a_retried_step_cannot_decode_is_a_dead_letter(
+    client: Client, start_run: Runner
+) -> None:
+    def read_once(context: WorkflowContext) -> object:
+        event, options = context.wait_for(EventKey("n", int)), StepOptions(initial_backoff=0.001)
+        return context.step("a", None, lambda step: step.attempt > 1 or event.payload(), options)
+
+    run_id = start_run(read_once)
+    client.send(run_id, EventKey("n", str), "1")
+    await_state(client, run_id, status="completed", document={"deadLetterCount": 1})

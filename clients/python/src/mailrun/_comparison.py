@@ -10,6 +10,8 @@ from typing import Any, Literal, NewType
 
 from mailrun._encoding import FieldError, get_field_types
 
+_SCALAR_TYPES = frozenset((type(None), bool, int, float, str))
+
 
 def compare_values(expected: Any, actual: Any, declared_type: Any, is_lenient: bool) -> None:
     """Raises `FieldError` if they differ. It does not rely on `==`, which may omit fields.
@@ -17,6 +19,8 @@ def compare_values(expected: Any, actual: Any, declared_type: Any, is_lenient: b
     `declared_type` is the nearest enclosing annotation. With `is_lenient`, as in release 0.4.0,
     neither the types of equal values nor attributes that are not fields are compared.
     """
+    if type(expected) is type(actual) and type(actual) in _SCALAR_TYPES and expected == actual:
+        return
     members: list[tuple[str | int, Any, Any, Any]] = []
     if type(expected) is type(actual) and dataclasses.is_dataclass(expected):
         members = [

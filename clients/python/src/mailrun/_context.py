@@ -216,10 +216,15 @@ class WorkflowContext:
     def close_mailbox(self, *keys: EventKey[Any]) -> list[Received[Any]]:
         """Refuses later sends, and reads all unread events. One without a key has `bytes`."""
         codecs = {key.name: key._codec for key in keys}
-        return [
-            Received(self._execution, event, codecs.get(event["name"]) or get_codec(bytes))
-            for event in self._call("closeMailbox")
-        ]
+        events: list[Received[Any]] = []
+        page = self._call("closeMailbox", paged=True)
+        while page:
+            events += [
+                Received(self._execution, event, codecs.get(event["name"]) or get_codec(bytes))
+                for event in page
+            ]
+            page = self._call("readMailboxEvents")
+        return events
 
     @overload
     def step(

@@ -21,6 +21,7 @@ import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sidecar.ReceivedValueCodec.ReceivedValue;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
@@ -31,14 +32,16 @@ import org.jspecify.annotations.Nullable;
  * Maps each call of the protocol to the {@link WorkflowContext}.
  *
  * @param unreadResults the results of the last steps that no page has held yet
+ * @param unreadEvents the same for the events of a closed mailbox
  */
 record ContextCalls(
     WorkflowContext context,
     ReceivedValues received,
     HostFunctions functions,
-    Queue<EncodedValue> unreadResults) {
+    Queue<EncodedValue> unreadResults,
+    Queue<Received<?>> unreadEvents) {
   ContextCalls(WorkflowContext context, ReceivedValues received, HostFunctions functions) {
-    this(context, received, functions, new ArrayDeque<>());
+    this(context, received, functions, new ArrayDeque<>(), new ArrayDeque<>());
   }
 
   /** Invokes the functions that the host has numbered in a call. */
@@ -51,7 +54,11 @@ record ContextCalls(
   JsonNode executeCall(Message call) {
     return switch (call.getType()) {
       case "wait" -> received.addEvents(awaitEvents(call));
-      case "closeMailbox" -> received.addEvents(context.closeMailbox());
+      case "closeMailbox" -> {
+        unreadEvents.addAll(context.closeMailbox());
+        yield readEventPage(call.getFlag("paged") ? Limits.MAX_OUTCOME_EVENTS : Integer.MAX_VALUE);
+      }
+      case "readMailboxEvents" -> readEventPage(Limits.MAX_OUTCOME_EVENTS);
       case "readPayload" -> received.readPayload(call);
       case "runSteps" -> {
         List<EncodedValue> results =
@@ -141,6 +148,14 @@ record ContextCalls(
         call.getObjects("children").stream().map(received::getChild).toList();
     ((ForeignContext) context).awaitCompletions(children);
     return children;
+  }
+
+  private ArrayNode readEventPage(int maxCount) {
+    List<Received<?>> page = new ArrayList<>();
+    while (page.size() < maxCount && !unreadEvents.isEmpty()) {
+      page.add(unreadEvents.remove());
+    }
+    return received.addEvents(page);
   }
 
   private ArrayNode readResultPage() {
