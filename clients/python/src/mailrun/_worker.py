@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable
 from typing import Self
 
-from mailrun._build_id import compute_build_id
+from mailrun._build_id import compute_build_id, list_change_ids
 from mailrun._credentials import StrPath, resolve_access_token, resolve_ca_file, split_list
 from mailrun._errors import SidecarError
 from mailrun._outcomes import Message
@@ -73,6 +73,7 @@ class Worker:
             "accessToken": resolve_access_token(access_token),
             "caFile": resolve_ca_file(ca_file),
             "buildId": build_id or compute_build_id(d.handler for d in definitions),
+            "changeIds": list_change_ids(d.handler for d in definitions),
             "workerId": worker_id,
             "maxConcurrentTasks": max_concurrent_tasks,
             "maxCachedHandlers": max_cached_handlers,

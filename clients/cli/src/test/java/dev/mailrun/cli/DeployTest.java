@@ -12,6 +12,7 @@ import dev.mailrun.sdk.workflow.WorkflowContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,24 @@ final class DeployTest extends HandlerTestBase {
     assertThat(finishRun(name)).isEqualTo("dhl");
     assertThat(effects).containsOnly("dhl");
     assertThat(finishRun(startWaitingRun("later"))).isEqualTo("ups");
+  }
+
+  @Test
+  void buildThatIsLostBeforeItsCallGivesTheLatestVersion() throws Exception {
+    var released = new CompletableFuture<Void>();
+    Worker worker =
+        startRun(
+            (context, input) -> {
+              effects.add("started");
+              released.join();
+              return guardedCode.run(context, input);
+            });
+    waitForEffect("started");
+    killWorker(worker);
+    released.complete(null);
+    startWorker("new", guardedCode);
+
+    assertThat(finishRun(name)).isEqualTo("ups");
   }
 
   @Test

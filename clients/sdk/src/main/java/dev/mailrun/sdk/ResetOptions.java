@@ -1,5 +1,6 @@
 package dev.mailrun.sdk;
 
+import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
 import java.time.Instant;
 
@@ -32,6 +33,15 @@ public final class ResetOptions {
   /** Gives all further steps new idempotency keys, for a service that stores its refusals. */
   public ResetOptions withNewIdempotencyKeys() {
     return new ResetOptions(request.toBuilder().setNewIdempotencyKeys(true).build());
+  }
+
+  /**
+   * Makes the run record {@code version} for the change, and discards its marker if it has one. The
+   * run may then execute another branch than the one that has failed.
+   */
+  public ResetOptions withChosenVersion(String changeId, int version) {
+    var choice = NamedNumber.newBuilder().setName(changeId).setNumber(version);
+    return new ResetOptions(request.toBuilder().setChosenVersion(choice).build());
   }
 
   /** Refuses the reset unless the run still has the failure that closed it at {@code closedAt}. */

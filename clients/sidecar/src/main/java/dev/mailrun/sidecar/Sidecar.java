@@ -1,8 +1,11 @@
 package dev.mailrun.sidecar;
 
+import dev.mailrun.protocol.DeclaredChanges;
+import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.internal.foreign.ForeignHandler;
 import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.EOFException;
@@ -108,20 +111,27 @@ public final class Sidecar {
     if (hello.has("shutdownTimeoutMs")) {
       builder.shutdownTimeout(Duration.ofMillis(hello.getLong("shutdownTimeoutMs")));
     }
+    DeclaredChanges changes =
+        hello.has("changeIds")
+            ? DeclaredChanges.newBuilder().addAllChangeIds(hello.getTexts("changeIds")).build()
+            : VersionRules.ALL_CHANGES;
     for (Message workflow : hello.getObjects("workflows")) {
-      builder.register(defineWorkflow(workflow, connection));
+      builder.register(defineWorkflow(workflow, changes, connection));
     }
     return builder;
   }
 
   private static WorkflowDefinition<EncodedValue> defineWorkflow(
-      Message workflow, HostConnection connection) {
+      Message workflow, DeclaredChanges changes, HostConnection connection) {
     String name = workflow.getText("name");
     WorkflowDefinition<EncodedValue> definition =
         WorkflowDefinition.of(
                 name,
                 EncodedValue.class,
-                (context, input) -> new HostHandler(connection, context).runHandler(name, input))
+                new ForeignHandler<EncodedValue, EncodedValue>(
+                    (context, input) ->
+                        new HostHandler(connection, context).runHandler(name, input),
+                    changes))
             .withCodec(new ReceivedValueCodec())
             .discardUnread(
                 workflow.getTexts("discardUnread").stream()

@@ -59,6 +59,7 @@ class SimulationTest {
     planSeeds(Scenario.KEY_EXPIRY, 4);
     planSeeds(Scenario.RESTORED_VERSIONS, 144);
     planSeeds(Scenario.RESTORED_BUILD_LOSS, 6);
+    planSeeds(Scenario.VERSION_CHOICES, 24);
     planSeeds(Scenario.SEND_ACROSS_BACKUP, 12);
     EnumSet.range(Scenario.BACKED_UP_MOVES, Scenario.BACKED_UP_RECOVERY)
         .forEach(scenario -> planSeeds(scenario, 4));

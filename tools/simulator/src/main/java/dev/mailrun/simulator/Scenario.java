@@ -110,6 +110,7 @@ enum Scenario {
   FEED_EXPIRY(FeedScenario::runUntilExpiry, RetentionScenario::drawShape),
   RESTORED_VERSIONS(RestoredVersionScenario::run),
   RESTORED_BUILD_LOSS(RestoredVersionScenario::runWithBuildLoss),
+  VERSION_CHOICES(VersionChoiceScenario::run),
   CORRECTED_BACKUP(CorrectedBackupScenario::run),
   FORMAT_SWEEP(simulation -> FormatSweepScenario.run(simulation, 1)),
   SWEEP_AFTER_POWER_LOSS(FormatSweepScenario::runWithPowerLoss),
@@ -169,6 +170,7 @@ enum Scenario {
                   .filter(
                       scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)
                   .filter(scenario -> scenario != PREFIXES && scenario != RESTORED_BUILD_LOSS)
+                  .filter(scenario -> scenario != VERSION_CHOICES)
                   .filter(scenario -> scenario != SWEEP_AFTER_POWER_LOSS)
                   .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
           .toList();

@@ -32,6 +32,12 @@ public final class ResetCommand extends RunActionCommand {
       description = "Give all further steps new idempotency keys.")
   private boolean newIdempotencyKeys;
 
+  @Option(
+      names = "--choose-version",
+      paramLabel = "CHANGE:VERSION",
+      description = "Discard the marker of this change too, and record this version instead.")
+  private @Nullable String chosenVersion;
+
   public ResetCommand() {
     super("reset", "Reset ", "Reset runs");
   }
@@ -55,6 +61,9 @@ public final class ResetCommand extends RunActionCommand {
             .put("holdTimeouts", holdTimeouts)
             .put("newIdempotencyKeys", newIdempotencyKeys)
             .put("dryRun", isDryRun());
+    if (chosenVersion != null) {
+      body.put("chosenVersion", chosenVersion);
+    }
     return addPreconditions(body, listedRun);
   }
 

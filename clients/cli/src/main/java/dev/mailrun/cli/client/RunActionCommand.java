@@ -78,8 +78,20 @@ public abstract class RunActionCommand extends ClientCommand {
       description =
           "Retry runs that are parked or in a backoff. A filter selects parked runs by default.")
   public static final class Resume extends RunActionCommand {
+    @Option(
+        names = "--choose-version",
+        paramLabel = "CHANGE:VERSION",
+        description = "The version to record, for runs that are parked with VersionUnknown.")
+    private @Nullable String chosenVersion;
+
     public Resume() {
       super("resume", "Resumed ", "Resumed runs");
+    }
+
+    @Override
+    ObjectNode createBody(JsonNode listedRun) {
+      ObjectNode body = super.createBody(listedRun);
+      return chosenVersion == null ? body : body.put("chosenVersion", chosenVersion);
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -72,8 +73,7 @@ public final class BuildIds {
       Class<?> root = handlerClass.getNestHost();
       // One class path may have several handlers for a workflow. A lambda has no class file.
       Class<?> namedClass = handlerClass.isHidden() ? root : handlerClass;
-      ClassLoader loader =
-          requireNonNullElse(root.getClassLoader(), ClassLoader.getSystemClassLoader());
+      ClassLoader loader = getLoader(root);
       buildId.checksum.update(workflow.name().getBytes(UTF_8));
       buildId.checksum.update(readClassFile(loader, toPath(namedClass.getName())));
       rootsByLoader.computeIfAbsent(loader, unused -> new ArrayList<>()).add(root);
@@ -83,16 +83,34 @@ public final class BuildIds {
   }
 
   private void addClasses(ClassLoader loader, List<Class<?>> roots) {
+    visitClasses(
+        loader, roots, listContextUsers(loader), (name, classFile) -> checksum.update(classFile));
+  }
+
+  /** Returns the classes of the class path that use a {@link WorkflowContext}. */
+  static List<String> listContextUsers(ClassLoader loader) {
+    return CONTEXT_USERS_BY_LOADER.computeIfAbsent(loader, BuildIds::findContextUsers);
+  }
+
+  static ClassLoader getLoader(Class<?> root) {
+    return requireNonNullElse(root.getClassLoader(), ClassLoader.getSystemClassLoader());
+  }
+
+  /** Visits {@code roots}, {@code otherNames} and what they refer to. A missing file is empty. */
+  static void visitClasses(
+      ClassLoader loader,
+      List<Class<?>> roots,
+      List<String> otherNames,
+      BiConsumer<String, byte[]> visitor) {
     List<String> packagePaths =
         roots.stream().map(root -> toPath(root.getPackageName())).distinct().toList();
-    Set<String> visitedNames =
-        new TreeSet<>(CONTEXT_USERS_BY_LOADER.computeIfAbsent(loader, BuildIds::findContextUsers));
+    Set<String> visitedNames = new TreeSet<>(otherNames);
     roots.forEach(root -> visitedNames.add(toPath(root.getName())));
     Queue<String> names = new ArrayDeque<>(visitedNames);
     while (!names.isEmpty()) {
       String name = names.remove();
       byte[] classFile = readClassFile(loader, name);
-      checksum.update(classFile);
+      visitor.accept(name, classFile);
       String text = new String(classFile, ISO_8859_1);
       if (packagePaths.stream().anyMatch(name::startsWith)
           || text.contains(CONTEXT_PATH)
@@ -115,7 +133,7 @@ public final class BuildIds {
     }
   }
 
-  private static byte[] readClassFile(ClassLoader loader, String name) {
+  static byte[] readClassFile(ClassLoader loader, String name) {
     try (InputStream stream = loader.getResourceAsStream(name + ".class")) {
       return stream == null ? new byte[0] : stream.readAllBytes();
     } catch (IOException e) {
@@ -123,7 +141,7 @@ public final class BuildIds {
     }
   }
 
-  private static String toPath(String qualifiedName) {
+  static String toPath(String qualifiedName) {
     return qualifiedName.replace('.', '/');
   }
 }

@@ -206,7 +206,8 @@ public final class Worker implements AutoCloseable {
               buildId == null ? BuildIds.compute(workflows) : buildId,
               maxConcurrentTasks,
               maxTaskBytes,
-              maxCachedHandlers));
+              maxCachedHandlers,
+              ChangeDeclarations.declareChanges(workflows)));
     }
 
     /** Loads Jackson's classes before the worker grants credits, so that no task waits for that. */

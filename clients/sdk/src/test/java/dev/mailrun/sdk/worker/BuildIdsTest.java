@@ -51,6 +51,35 @@ final class BuildIdsTest {
   }
 
   @Test
+  void workflowDeclaresAllCallsButThoseOfOtherHandlers() throws Exception {
+    compileSources(
+        """
+        package shop;
+        import dev.mailrun.sdk.workflow.*;
+        public class Orders {
+          public static final Object DEFINITION = WorkflowDefinition.of(
+              "order", Void.class, (context, input) -> context.getVersion("own", 1));
+          public static final Object OTHER = WorkflowDefinition.of("other", Void.class, new Other());
+        }
+        class Other implements Workflow<Void, Integer> {
+          public Integer run(WorkflowContext context, Void input) { return 0; }
+        }
+        """,
+        formatRules(1));
+    try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+      Class<?> orders = loader.loadClass("shop.Orders");
+      var declarations =
+          ChangeDeclarations.declareChanges(
+              List.of(
+                  (WorkflowDefinition<?>) orders.getField("DEFINITION").get(null),
+                  (WorkflowDefinition<?>) orders.getField("OTHER").get(null)));
+
+      assertThat(declarations.get("order").getChangeIdsList()).containsExactly("own", "rules");
+      assertThat(declarations.get("other").getChangeIdsList()).containsExactly("rules");
+    }
+  }
+
+  @Test
   void changesWithCodeBehindASymbolicLink(@TempDir Path target) throws Exception {
     Files.createSymbolicLink(directory.resolve("customs"), target);
     Files.createSymbolicLink(target.resolve("cycle"), directory);

@@ -175,18 +175,19 @@ public class BuildLedger {
           .setPositionKeys(mayUnknownBuildsUsePositionKeys(runnableSince))
           .build();
     }
-    List<List<String>> changeIdsByBuild = new ArrayList<>();
+    List<BuildRecord> lostBuilds = new ArrayList<>();
     int minProtocolVersion = Integer.MAX_VALUE;
     for (BuildRecord other : recordsByWorkflow.getOrDefault(current.getWorkflow(), List.of())) {
       if (other.getTaskLostAt() >= runnableSince && !isSameBuild(other, current)) {
-        changeIdsByBuild.add(other.getChangeIdsList());
+        lostBuilds.add(other);
         minProtocolVersion = Math.min(minProtocolVersion, Math.max(1, other.getProtocolVersion()));
       }
     }
-    return changeIdsByBuild.isEmpty()
+    return lostBuilds.isEmpty()
         ? null
         : EarlierBuilds.newBuilder()
-            .addAllChangeIds(intersectChangeIds(changeIdsByBuild.stream()))
+            .addAllChangeIds(intersectChangeIds(streamCoveredChanges(lostBuilds)))
+            .setCoversAllChanges(lostBuilds.stream().allMatch(BuildChanges::coversAllChanges))
             .setPositionKeys(minProtocolVersion < 2)
             .setMinProtocolVersion(minProtocolVersion)
             .build();
@@ -197,8 +198,12 @@ public class BuildLedger {
     RunRecord.Builder record = Objects.requireNonNull(run.getRun()).record;
     long runnableSince = RunnableTime.findRunnableSince(run.getRun());
     EarlierBuilds earlierBuilds = findEarlierBuilds(current, runnableSince);
-    if (earlierBuilds == null || hasUnknownBuilds(runnableSince)) {
-      return earlierBuilds;
+    if (earlierBuilds == null) {
+      return null;
+    }
+    boolean isDecodeErrorAllowed = isDecodeErrorAllowed(record, current, runnableSince);
+    if (hasUnknownBuilds(runnableSince)) {
+      return earlierBuilds.toBuilder().setAllowsDecodeError(isDecodeErrorAllowed).build();
     }
     List<BuildRecord> laterBuilds = listLostBuilds(current, runnableSince);
     List<BuildRecord> backupBuilds = record.getBackupBuilds().getBuildsList();
@@ -214,8 +219,18 @@ public class BuildLedger {
     return earlierBuilds.toBuilder()
         .clearChangeIds()
         .addAllChangeIds(listCommonChangeIds(record, laterBuilds))
-        .setAllowsDecodeError(record.getDecodeFailureBuildsList().containsAll(otherBuilds))
+        .setAllowsDecodeError(
+            isDecodeErrorAllowed || record.getDecodeFailureBuildsList().containsAll(otherBuilds))
         .build();
+  }
+
+  /** Returns whether a resume has followed every task that another build may have lost. */
+  private boolean isDecodeErrorAllowed(
+      RunRecord.Builder record, BuildRecord current, long runnableSince) {
+    long allowedAt = record.getDecodeErrorAllowedAt();
+    return allowedAt >= Math.max(runnableSince, unknownUntil)
+        && streamRecords(current.getWorkflow())
+            .allMatch(build -> build.getTaskLostAt() <= allowedAt || isSameBuild(build, current));
   }
 
   /** Returns the index time at which state machine version 4 followed version 3, or 0. */
@@ -275,7 +290,7 @@ public class BuildLedger {
         exported
             .addLostBuildsBuilder()
             .setBuildId(build.getBuildId())
-            .addAllChangeIds(build.getChangeIdsList());
+            .addAllChangeIds(BuildChanges.listCoveredChanges(build));
       }
     }
     if (exported.build().getSerializedSize() > MAX_EXPORTED_BYTES) {
@@ -287,12 +302,19 @@ public class BuildLedger {
   /** Returns the changes that {@code builds} have, and the builds before this ledger's records. */
   protected final List<String> listCommonChangeIds(
       RunRecord.Builder record, List<BuildRecord> builds) {
-    Stream<List<String>> changeIdsByBuild = builds.stream().map(BuildRecord::getChangeIdsList);
+    Stream<List<String>> changeIdsByBuild = streamCoveredChanges(builds);
     return intersectChangeIds(
         RunnableTime.getRunnableSince(record) > unknownUntil
             ? changeIdsByBuild
             : Stream.concat(
                 changeIdsByBuild, Stream.of(record.getBackupBuilds().getChangeIdsList())));
+  }
+
+  /** Omits the builds that cover all changes, which do not narrow an intersection. */
+  private static Stream<List<String>> streamCoveredChanges(List<BuildRecord> builds) {
+    return builds.stream()
+        .filter(build -> !BuildChanges.coversAllChanges(build))
+        .map(BuildChanges::listCoveredChanges);
   }
 
   static List<String> intersectChangeIds(Stream<List<String>> changeIdsByBuild) {

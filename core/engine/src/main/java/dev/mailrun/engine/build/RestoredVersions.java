@@ -1,14 +1,10 @@
 package dev.mailrun.engine.build;
 
-import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
-
 import dev.mailrun.engine.format.BackupBuilds;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.protocol.BuildRecord;
-import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
-import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.SourceBuild;
@@ -80,11 +76,12 @@ public final class RestoredVersions {
 
   /** This cluster's ledger learns of a change only when the build records it here. */
   private BuildRecord addSourceChanges(BuildRecord build) {
-    BuildRecord.Builder known = build.toBuilder();
+    BuildRecord.Builder known =
+        build.toBuilder().clearChangeIds().addAllChangeIds(BuildChanges.listCoveredChanges(build));
     sourceBuilds.stream()
         .filter(source -> source.getBuildId().equals(build.getBuildId()))
         .flatMap(source -> source.getVersionsMap().keySet().stream())
-        .filter(changeId -> !build.getChangeIdsList().contains(changeId))
+        .filter(changeId -> !known.getChangeIdsList().contains(changeId))
         .forEach(known::addChangeIds);
     return known.build();
   }
@@ -141,7 +138,7 @@ public final class RestoredVersions {
             ? EarlierBuilds.newBuilder()
                 .setAllowsDecodeError(true)
                 .setMinProtocolVersion(current.getProtocolVersion())
-            : logged.toBuilder().clearChangeIds();
+            : logged.toBuilder().clearChangeIds().clearCoversAllChanges();
     if (!lostBuilds.isEmpty()) {
       var changeIds = lostBuilds.stream().map(lost -> List.copyOf(lost.getChangeIdsList()));
       Map<String, Integer> choices = listChoices();
@@ -162,15 +159,9 @@ public final class RestoredVersions {
     return adjusted.addAllChangeIds(versions.keySet()).build();
   }
 
-  /** Returns why the run must park in place of {@code commit}, or null if it need not. */
-  public @Nullable String findObjection(CommitTask commit) {
-    for (HistoryEntry entry : commit.getEntriesList()) {
-      MarkerEntry marker = entry.getMarker();
-      if (marker.getKind() == MARKER_KIND_VERSION && !isPermitted(marker)) {
-        return describeObjection(marker);
-      }
-    }
-    return null;
+  /** Returns why the run may not record the version {@code marker}, or null if it may. */
+  @Nullable String findObjection(MarkerEntry marker) {
+    return isPermitted(marker) ? null : describeObjection(marker);
   }
 
   private boolean isPermitted(MarkerEntry marker) {

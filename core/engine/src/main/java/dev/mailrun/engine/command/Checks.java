@@ -12,6 +12,7 @@ import dev.mailrun.protocol.Headers;
 import dev.mailrun.protocol.KeyOperation;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
@@ -62,6 +63,11 @@ public final class Checks {
         operation != KeyOperation.KEY_OPERATION_UNSPECIFIED
             && operation != KeyOperation.UNRECOGNIZED,
         "The operation on the key is unknown");
+  }
+
+  public static void checkChosenVersion(NamedNumber choice) {
+    checkName("The change of chosenVersion", choice.getName());
+    check(choice.getNumber() >= 0, "chosenVersion must not be negative");
   }
 
   /** An unpaired surrogate is refused because two different strings would share one UTF-8 key. */

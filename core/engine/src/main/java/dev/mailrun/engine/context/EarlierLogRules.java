@@ -108,6 +108,14 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /**
+   * Returns whether a reset keeps the versions of what it discards and accepts a parked run, and a
+   * resume allows a decoding error after a lost task.
+   */
+  default boolean constrainsVersions() {
+    return true;
+  }
+
   /** Returns whether a resume leaves the time since which its run is runnable. */
   default boolean keepsRunnableSinceAtResume() {
     return true;

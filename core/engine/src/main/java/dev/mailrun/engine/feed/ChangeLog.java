@@ -99,6 +99,10 @@ public final class ChangeLog {
 
   /** Records how {@code run} differs from its last stored state, which had {@code previous}. */
   public void recordTransitions(Run run, IndexEntries previous, LogContext context) {
+    if (run.parkedResetTokenName != null) {
+      appendOperation(run, RESET_ACTION, run.parkedResetTokenName, context);
+      run.parkedResetTokenName = null;
+    }
     RunStatus status = run.getStatus();
     if (status != previous.getStatus() && run.isVisible()) {
       if (previous.getStatus() == RunStatus.RUN_STATUS_UNSPECIFIED) {

@@ -60,6 +60,7 @@ public final class Labels {
     return commit.toBuilder()
         .clearLabelChanges()
         .clearEnd()
+        .clearStartsStep()
         .clearEntries()
         .addAllEntries(commit.getEntriesList().subList(0, commit.getLabelChanges().getEntryIndex()))
         .build();

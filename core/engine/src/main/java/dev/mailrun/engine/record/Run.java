@@ -20,6 +20,7 @@ import dev.mailrun.engine.mailbox.NameQueues;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.WaitEntry;
+import org.jspecify.annotations.Nullable;
 
 /** The decoded, mutable state of one run. The classes that implement commands operate on it. */
 public final class Run {
@@ -37,6 +38,9 @@ public final class Run {
 
   /** The failed attempts of steps since the command began. It is not stored. */
   public int stepFailureCount;
+
+  /** The token of a reset of the parked run, until the change feed has recorded it. */
+  public @Nullable String parkedResetTokenName;
 
   /** The number of dead letters before the present command. */
   public long storedDeadLetterCount;

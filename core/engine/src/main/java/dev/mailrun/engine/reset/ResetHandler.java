@@ -28,6 +28,9 @@ public final class ResetHandler extends RunCommandHandler {
   public void validateCommand(Command command) {
     Checks.check(command.getReset().getRequestToken() != 0, "requestToken must not be 0");
     Checks.check(command.getReset().getPosition() >= 0, "position must not be negative");
+    if (command.getReset().hasChosenVersion()) {
+      Checks.checkChosenVersion(command.getReset().getChosenVersion());
+    }
   }
 
   @Override

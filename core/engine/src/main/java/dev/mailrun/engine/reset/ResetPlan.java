@@ -11,6 +11,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.deadletter.Withdrawal;
 import dev.mailrun.engine.format.FailureState;
@@ -65,6 +66,23 @@ final class ResetPlan {
     String risk = request.getForce() ? null : plan.findRisk(run, tail);
     if (risk != null) {
       throw new Refusal(risk + "; set force to reset anyway");
+    }
+    return plan;
+  }
+
+  /** Plans the reset of a parked run. */
+  static ResetPlan planRewind(Run run, ResetRun request, LogContext context) throws Refusal {
+    var tail = new HistoryTail(run.history);
+    ResetPlan plan =
+        request.hasPosition()
+            ? planAtPosition(tail, request.getPosition())
+            : planAtFailedStep(tail);
+    if (plan == null) {
+      throw new Refusal("No step of the run has failed, so position is required");
+    }
+    String effect = request.getForce() ? null : plan.findDiscardedEffect();
+    if (effect != null) {
+      throw new Refusal(effect + "; set force to reset anyway");
     }
     return plan;
   }

@@ -40,6 +40,10 @@ public final class Resets {
       if (run.hasPendingReset()) {
         throw new Refusal("Another reset of the run is in progress");
       }
+      if (ParkedResets.isApplicable(run, request, context)) {
+        int position = ParkedResets.applyReset(run, request, tokenName, context);
+        return new Outcome(createSuccess(run, position), !request.getDryRun());
+      }
       ResetPlan plan = planReset(run, request, context);
       if (request.getDryRun()) {
         return new Outcome(createSuccess(run, plan.getPosition()), hasFinishedPending);
@@ -106,7 +110,8 @@ public final class Resets {
   }
 
   private static ResetPlan planReset(Run run, ResetRun request, LogContext context) throws Refusal {
-    ResetPlan plan = ResetPlan.planReset(run, request);
+    ResetPlan plan = ResetPlan.planReset(run, ResetVersions.addMarkerPosition(run, request));
+    ResetVersions.checkMarkers(plan, request, context);
     long remainingMillis = DelayedAttempts.getRemainingMillis(run, context);
     if (remainingMillis > 0) {
       throw new Refusal(

@@ -32,6 +32,7 @@ final class Rewinds {
     StepGroup group = plan.getRetainedGroup();
     // A replay passes the retained steps, so what preceded or accompanied them stands.
     int retainedCount = group == null ? 0 : group.endPosition() - plan.getPosition();
+    ResetVersions.recordReset(run, plan, request, context);
     PriorStates.restoreLabels(run, record.getPriorState());
     record.clearPriorState();
     for (HistoryEntry entry : discarded.subList(retainedCount, discarded.size()).reversed()) {

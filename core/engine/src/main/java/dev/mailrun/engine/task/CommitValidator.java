@@ -54,6 +54,10 @@ final class CommitValidator {
     if (commit.hasPermitRequest()) {
       PermitRequests.validateRequest(commit);
     }
+    checkCount("calledChangeIds", commit.getCalledChangeIdsCount(), Limits.MAX_NAME_COUNT);
+    check(
+        !commit.getStartsStep() || commit.getEndCase() == CommitTask.EndCase.END_NOT_SET,
+        "No step starts after the end of the run");
     UnreadEventPolicy policy = commit.getUnreadEventPolicy();
     checkText("followUpWorkflow", policy.getFollowUpWorkflow(), Limits.MAX_NAME_BYTES);
     checkCount("discardedNames", policy.getDiscardedNamesCount(), Limits.MAX_NAME_COUNT);

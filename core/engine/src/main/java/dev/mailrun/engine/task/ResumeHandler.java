@@ -3,18 +3,23 @@ package dev.mailrun.engine.task;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
+import dev.mailrun.engine.build.RunConstraints;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.Checks;
 import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.reset.Resets;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.ResumeRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +36,11 @@ public final class ResumeHandler extends RunCommandHandler {
   }
 
   @Override
-  public void validateCommand(Command command) {}
+  public void validateCommand(Command command) {
+    if (command.getResume().hasChosenVersion()) {
+      Checks.checkChosenVersion(command.getResume().getChosenVersion());
+    }
+  }
 
   @Override
   public boolean mayReadItems(RunHandle handle) {
@@ -56,6 +65,9 @@ public final class ResumeHandler extends RunCommandHandler {
     boolean hasFailedTask =
         run.record.getParked() || (endsBackoffs && run.record.getTaskFailureCount() > 0);
     boolean hasFailedStep = endsBackoffs && !run.record.getOpenWait().getRetriedStep().isEmpty();
+    if (run.record.getParked()) {
+      recordDecisions(run.record, command.getResume(), context);
+    }
     String refusal =
         run.record.getHasReplacedFailure()
                 && hasFailedTask
@@ -73,5 +85,16 @@ public final class ResumeHandler extends RunCommandHandler {
     return hasFailedTask || hasFailedStep || !endsBackoffs
         ? Outcome.changed(RunResults.createBuilder(RESULT_CODE_OK, run).setMessage(refusal).build())
         : Outcome.unchanged(RunResults.createSuccess(run).toBuilder().setUnchanged(true).build());
+  }
+
+  /** Records the operator's answers to what a parked run cannot know of a lost task. */
+  private static void recordDecisions(
+      RunRecord.Builder record, ResumeRun resume, LogContext context) {
+    if (record.getDecodeFailureBuildsCount() > 0 && context.rules().constrainsVersions()) {
+      record.setDecodeErrorAllowedAt(PartitionClock.toIndexTime(record, context.now()));
+    }
+    if (resume.hasChosenVersion()) {
+      RunConstraints.chooseVersion(record, resume.getChosenVersion());
+    }
   }
 }

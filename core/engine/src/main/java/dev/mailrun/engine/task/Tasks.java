@@ -6,6 +6,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
 import dev.mailrun.engine.block.BlockGroups;
+import dev.mailrun.engine.build.RunConstraints;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
@@ -93,6 +94,9 @@ public final class Tasks {
     if (record.hasInput()) {
       task.setInput(run.payloads.load(record.getInput()));
     }
+    if (record.hasVersionConstraints()) {
+      task.setVersionConstraints(record.getVersionConstraints());
+    }
     if (record.hasUnreadEventPolicy()) {
       task.setUnreadEventPolicy(record.getUnreadEventPolicy());
     }
@@ -163,7 +167,10 @@ public final class Tasks {
         run.record.setDispatchAt(Math.min(run.record.getDispatchAt(), context.now()));
       }
       Parking.clearFailures(run);
-      run.record.clearLastOutcomeUncommitted().clearDecodeFailureBuilds();
+      run.record
+          .clearLastOutcomeUncommitted()
+          .clearDecodeFailureBuilds()
+          .clearDecodeErrorAllowedAt();
     }
     // A task that was lost before the backup cannot have passed a later entry than its own step.
     if (run.record.getBackupBuildsOrBuilder().getLostBuildsCount() > 0
@@ -196,6 +203,11 @@ public final class Tasks {
     }
     run.mailbox.clearPreloadedPayloads();
     PermitRequests.recordCommit(run, commit, context.now());
+    if (commit.getStartsStep()) {
+      run.record.getVersionConstraintsBuilder().setStepStarted(true);
+    } else if (endsGeneration && !commit.hasFail()) {
+      run.record.clearVersionConstraints();
+    }
     endGeneration(run, commit, context);
     if (!run.hasHandlerWork() || run.getTaskGeneration() != commit.getGeneration()) {
       run.record.clearRunnableSince().clearBackupBuilds();
@@ -293,6 +305,7 @@ public final class Tasks {
   private static boolean appendEntry(Run run, HistoryEntry entry, LogContext context) {
     Sealer.convertForEntry(run, entry.getSerializedSize(), context);
     PriorStates.recordBefore(run, entry, context);
+    RunConstraints.passEntry(run.record, entry);
     switch (entry.getKindCase()) {
       case WAIT -> {
         return Waits.openWait(run, entry.getWait(), context);

@@ -123,6 +123,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean constrainsVersions() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean keepsRunnableSinceAtResume() {
     return version >= 3;
   }

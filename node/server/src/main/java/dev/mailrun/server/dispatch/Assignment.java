@@ -191,7 +191,9 @@ final class Assignment {
         || commit.getPosition() != getRun().createTaskFailure().getPosition()) {
       return true;
     }
-    boolean isStale = StaleChoices.contradicts(commit, unreportedBuilds);
+    boolean isStale =
+        StaleChoices.contradicts(
+            commit, unreportedBuilds, requireNonNull(run.getRun()).record.getVersionConstraints());
     if (!StaleChoices.hasOnlyMarkers(commit)) {
       unreportedBuilds = null;
     }

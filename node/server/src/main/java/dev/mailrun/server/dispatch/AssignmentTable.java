@@ -305,12 +305,12 @@ final class AssignmentTable {
     } else if (command.hasCommit() && tryParkForVersion(assignment, command)) {
       callback.accept(NodeResults.TASK_LOST);
     } else if (command.hasFailTask() && recordDecline(assignment, command.getFailTask())) {
-      assignment.build.onCommand(command);
+      assignment.build.onCommand(assignment.getRun(), command);
       transition(assignment, State.ENDED);
       callback.accept(OK);
     } else {
       transition(assignment, State.COMMITTING);
-      assignment.build.onCommand(command);
+      assignment.build.onCommand(assignment.getRun(), command);
       assignment.trackRatePermit(command.getCommit(), getNanoTime());
       CommitSummary commit = CommitSummary.of(worker, request);
       boolean usesPermits =
@@ -349,12 +349,12 @@ final class AssignmentTable {
                 }));
   }
 
-  /** Parks a restored run whose commit has a version that is neither certain nor chosen. */
+  /** Parks a run whose commit has a version that is neither certain nor chosen. */
   private boolean tryParkForVersion(Assignment assignment, Command command) {
     String objection =
         assignment.build.findVersionObjection(assignment.getRun(), command.getCommit());
     if (objection != null) {
-      assignment.build.onCommand(command);
+      assignment.build.onCommand(assignment.getRun(), command);
       submitInPlaceOfWorker(
           assignment,
           FailureCommands.createRefusalReport(assignment, command, "VersionUnknown", objection));

@@ -4,17 +4,21 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.build.BuildChanges;
 import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.build.RestoredVersions;
+import dev.mailrun.engine.build.VersionChecks;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.Leadership;
 import java.util.ArrayDeque;
@@ -107,6 +111,10 @@ final class BuildTracker {
     if (restored != null) {
       task.putAllChosenVersions(restored.listChoices());
     }
+    if (worker.getProtocolVersion() < VersionRules.FIRST_VERSION) {
+      VersionChecks.translateConstraints(task, worker.getProtocolVersion());
+    }
+    task.setRecordsStepStarts(BuildChanges.recordsStepStarts(build.record));
     return build;
   }
 
@@ -114,7 +122,7 @@ final class BuildTracker {
   Build addHolder(String workflow, WorkerHello worker) {
     var key = new Key(workflow, worker.getBuildId(), worker.getProtocolVersion());
     Build build = builds.computeIfAbsent(key, Build::new);
-    build.addHolder(worker.getInstanceId());
+    build.addHolder(worker);
     return build;
   }
 
@@ -126,7 +134,7 @@ final class BuildTracker {
   void onBuildAttached(String workflow, WorkerHello worker) {
     if (logsLastBuilds() && !engine.isRestoring() && engine.getBuilds().hasWorkflow(workflow)) {
       var key = new Key(workflow, worker.getBuildId(), worker.getProtocolVersion());
-      builds.computeIfAbsent(key, Build::new).activate();
+      builds.computeIfAbsent(key, Build::new).activate(worker);
     }
   }
 
@@ -169,6 +177,15 @@ final class BuildTracker {
     return engine.getPolicy().getStateMachineVersion() >= 4;
   }
 
+  private static boolean hasVersionMarker(CommitTask commit) {
+    for (int index = 0; index < commit.getEntriesCount(); index++) {
+      if (commit.getEntries(index).getMarker().getKind() == MarkerKind.MARKER_KIND_VERSION) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isApplied(long updateCount) {
     return engine.getBuilds().getUpdateCount() >= updateCount;
   }
@@ -200,19 +217,32 @@ final class BuildTracker {
           : null;
     }
 
-    /** Returns why a restored run may not record a version of {@code commit}, or null. */
+    /** Returns why the run may not record a version of {@code commit}, or null. */
     @Nullable String findVersionObjection(RunHandle run, CommitTask commit) {
       // A repeated commit records nothing.
-      RestoredVersions restored =
-          engine.getPolicy().getRestored()
-                  && run.exists()
-                  && commit.getPosition() == run.createTaskFailure().getPosition()
-              ? findRestoredVersions(run)
-              : null;
-      return restored == null ? null : restored.findObjection(commit);
+      if (!hasVersionMarker(commit)
+          || !run.exists()
+          || commit.getPosition() != run.createTaskFailure().getPosition()) {
+        return null;
+      }
+      RunRecord.Builder runRecord = requireNonNull(run.getRun()).record;
+      return new VersionChecks(
+              runRecord, record, ledger, engine.getPolicy(), findRestoredVersions(run))
+          .findObjection(commit);
     }
 
-    private void addHolder(long instanceId) {
+    private BuildRecord addDeclaration(WorkerHello worker) {
+      return Math.min(worker.getProtocolVersion(), engine.getPolicy().getStateMachineVersion())
+              < VersionRules.FIRST_VERSION
+          ? record
+          : BuildChanges.addDeclaration(
+              record,
+              worker.getDeclaredChangesOrDefault(
+                  record.getWorkflow(), DeclaredChanges.getDefaultInstance()));
+    }
+
+    private void addHolder(WorkerHello worker) {
+      long instanceId = worker.getInstanceId();
       long holderId =
           record.getHolderIdsCount() < MAX_LISTED_HOLDERS || hasHolder(instanceId)
               ? instanceId
@@ -220,17 +250,18 @@ final class BuildTracker {
       wasDetached = false;
       detachedHolderIds.remove(holderId);
       boolean isNewHolder = !hasHolder(holderId);
-      if (isNewHolder || !record.getActive()) {
-        BuildRecord.Builder changed = record.toBuilder().setActive(true).clearDeactivatedAt();
+      BuildRecord declared = addDeclaration(worker);
+      if (isNewHolder || !record.getActive() || !declared.equals(record)) {
+        BuildRecord.Builder changed = declared.toBuilder().setActive(true).clearDeactivatedAt();
         propose(isNewHolder ? changed.addHolderIds(holderId) : changed);
         activationCount = proposedUpdateCount;
       }
     }
 
-    private void activate() {
+    private void activate(WorkerHello worker) {
       wasDetached = false;
       if (!record.getActive()) {
-        propose(record.toBuilder().setActive(true).clearDeactivatedAt());
+        propose(addDeclaration(worker).toBuilder().setActive(true).clearDeactivatedAt());
         activationCount = proposedUpdateCount;
       }
     }
@@ -251,7 +282,7 @@ final class BuildTracker {
     }
 
     /** Learns from a command that a worker of this build has submitted. */
-    void onCommand(Command command) {
+    void onCommand(RunHandle run, Command command) {
       if (command.hasFailTask() && command.getFailTask().getStepStarted()) {
         onTaskLost();
       }
@@ -260,19 +291,32 @@ final class BuildTracker {
         if (marker.getKind() == MarkerKind.MARKER_KIND_VERSION
             && record.getActive()
             && record.getSerializedSize() < MAX_RECORD_BYTES) {
-          learnChange(marker);
+          learnChange(run, marker);
+        }
+      }
+      for (int index = 0; index < command.getCommit().getCalledChangeIdsCount(); index++) {
+        String changeId = command.getCommit().getCalledChangeIds(index);
+        if (record.getActive()
+            && record.getDeclaredChanges().getChangeIdsList().contains(changeId)
+            && !record.getChangeIdsList().contains(changeId)) {
+          propose(record.toBuilder().addChangeIds(changeId));
         }
       }
     }
 
-    private void learnChange(MarkerEntry marker) {
+    private void learnChange(RunHandle run, MarkerEntry marker) {
       String changeId = marker.getName();
       boolean isNewChange = !record.getChangeIdsList().contains(changeId);
-      // A version above 0 is the build's latest, unless an operator chose it.
+      // A version above 0 is the build's latest, unless an operator or a reset chose it.
       boolean isNewVersion =
           marker.getValue() > record.getVersionsOrDefault(changeId, 0)
               && marker.getValue() <= Integer.MAX_VALUE
               && !engine.getPolicy().containsChosenVersions(changeId)
+              && run.exists()
+              && !requireNonNull(run.getRun())
+                  .record
+                  .getVersionConstraints()
+                  .containsVersions(changeId)
               && logsLastBuilds();
       if (isNewChange || isNewVersion) {
         BuildRecord.Builder changed = record.toBuilder();

@@ -6,6 +6,8 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.VersionConstraints;
+import dev.mailrun.protocol.VersionRules;
 
 /**
  * Checks the commits of a reclaimed task, whose worker selects versions and keys by the earlier
@@ -18,7 +20,8 @@ final class StaleChoices {
    * Returns whether {@code commit} makes a choice that a task with {@code earlierBuilds} would not.
    * No step precedes such a choice, so a refusal repeats none.
    */
-  static boolean contradicts(CommitTask commit, EarlierBuilds earlierBuilds) {
+  static boolean contradicts(
+      CommitTask commit, EarlierBuilds earlierBuilds, VersionConstraints constraints) {
     for (HistoryEntry entry : commit.getEntriesList()) {
       if (!entry.hasMarker()) {
         break;
@@ -27,7 +30,8 @@ final class StaleChoices {
       if (marker.getKind() == MarkerKind.MARKER_KIND_VERSION
           && marker.getValue() > 0
           && !marker.getRetired()
-          && !earlierBuilds.getChangeIdsList().contains(marker.getName())) {
+          && !constraints.containsVersions(marker.getName())
+          && !VersionRules.isCovered(earlierBuilds, marker.getName())) {
         return true;
       }
     }

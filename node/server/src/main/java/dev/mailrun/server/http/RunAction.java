@@ -6,12 +6,14 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 
@@ -43,7 +45,7 @@ record RunAction(
               ACCEPTED,
               "terminated"),
           new RunAction(
-              "resume", List.of(), (command, _) -> command.getResumeBuilder(), ACCEPTED, "resumed"),
+              "resume", List.of("chosenVersion"), RunAction::setResume, ACCEPTED, "resumed"),
           new RunAction(
               "timeouts/hold", List.of(), (command, _) -> setHold(command, true), OK, "held"),
           new RunAction(
@@ -59,6 +61,7 @@ record RunAction(
                   "force",
                   "holdTimeouts",
                   "newIdempotencyKeys",
+                  "chosenVersion",
                   "instanceId",
                   "closedAt",
                   "dryRun"),
@@ -132,6 +135,16 @@ record RunAction(
     if (position >= 0) {
       reset.setPosition(position);
     }
+    readChosenVersion(body).ifPresent(reset::setChosenVersion);
+  }
+
+  private static void setResume(Command.Builder command, JsonBody body) {
+    readChosenVersion(body).ifPresent(command.getResumeBuilder()::setChosenVersion);
+  }
+
+  private static Optional<NamedNumber> readChosenVersion(JsonBody body) {
+    return Optional.ofNullable(body.getString("chosenVersion"))
+        .map(text -> ChangeVersions.parseVersion(text, "chosenVersion", 0));
   }
 
   /** Returns 0 if the field is absent. */

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListRuns;
-import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunSearch;
 import dev.mailrun.protocol.RunStatus;
@@ -151,25 +150,13 @@ final class RunListRoutes {
     parseName(exchange, "needsVersionCall", filter::setNeedsVersionCall);
     String version = exchange.getQueryParameter("lacksVersion");
     if (version != null) {
-      filter.setLacksVersion(parseVersion(version));
+      filter.setLacksVersion(ChangeVersions.parseVersion(version, "lacksVersion", 1));
     }
     parseTime(exchange, "startedAfter", filter::setStartedAfter);
     parseTime(exchange, "startedBefore", filter::setStartedBefore);
     parseTime(exchange, "closedAfter", filter::setClosedAfter);
     parseTime(exchange, "closedBefore", filter::setClosedBefore);
     return filter;
-  }
-
-  private static NamedNumber parseVersion(String text) {
-    int colonIndex = text.lastIndexOf(':');
-    if (colonIndex < 0 || !text.substring(colonIndex + 1).matches("[1-9][0-9]{0,8}")) {
-      throw Problem.invalidArgument(
-          "lacksVersion must be CHANGE:VERSION, with a version of at least 1");
-    }
-    return NamedNumber.newBuilder()
-        .setName(Utf8.checkName(text.substring(0, colonIndex), "lacksVersion"))
-        .setNumber(Integer.parseInt(text.substring(colonIndex + 1)))
-        .build();
   }
 
   private static void parseName(Exchange exchange, String parameter, Consumer<String> setter) {

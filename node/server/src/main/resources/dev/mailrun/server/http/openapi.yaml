@@ -550,6 +550,13 @@ paths:
       x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                chosenVersion: {type: string, description: "CHANGE:VERSION. A parked run records this version when it next reaches the change."}
       responses:
         "202":
           description: The outcome is resumed, or unchanged if the run was neither parked nor in a backoff.
@@ -562,7 +569,7 @@ paths:
   /v1/runs/{runId}/reset:
     post:
       operationId: resetRun
-      summary: Reopen a failed run at an earlier position of its history
+      summary: Take a failed or parked run back to an earlier position of its history
       x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
@@ -1701,6 +1708,7 @@ components:
         force: {type: boolean, description: Resets the run even if an effect may repeat.}
         holdTimeouts: {type: boolean}
         newIdempotencyKeys: {type: boolean}
+        chosenVersion: {type: string, description: "CHANGE:VERSION. The run records this version in place of its marker for the change."}
         instanceId: {type: string, description: A precondition.}
         closedAt: {type: integer, description: A precondition.}
         dryRun: {type: boolean, description: Changes nothing and claims no key.}

@@ -1,5 +1,6 @@
 package dev.mailrun.simulator.cluster;
 
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.internal.worker.WorkerCore;
 import dev.mailrun.sdk.internal.worker.WorkerSettings;
@@ -10,6 +11,7 @@ import dev.mailrun.simulator.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -24,6 +26,7 @@ public final class SimulatedWorker {
   private String buildId = "build-1";
   private int maxConcurrentTasks = WorkerSettings.DEFAULT_MAX_CONCURRENT_TASKS;
   private List<WorkflowDefinition<?>> workflows;
+  private Map<String, DeclaredChanges> declaredChanges = Map.of();
   private @Nullable SimulatedProcess process;
   private @Nullable BiConsumer<String, Runnable> handlerInterceptor;
   private int blockCount;
@@ -72,7 +75,8 @@ public final class SimulatedWorker {
             buildId,
             maxConcurrentTasks,
             defaults.maxTaskBytes(),
-            defaults.maxCachedHandlers());
+            defaults.maxCachedHandlers(),
+            declaredChanges);
     Iterator<WorkflowDefinition<?>> definitions = workflows.iterator();
     Supplier<Executor> executors =
         () -> createExecutor(definitions.next().name(), loop, environment.executor());
@@ -123,6 +127,11 @@ public final class SimulatedWorker {
   /** Takes effect at the next start. */
   public void setMaxConcurrentTasks(int maxConcurrentTasks) {
     this.maxConcurrentTasks = maxConcurrentTasks;
+  }
+
+  /** Takes effect at the next start. */
+  public void declareChanges(String workflow, DeclaredChanges changes) {
+    declaredChanges = Map.of(workflow, changes);
   }
 
   /** Kills the worker, and starts it with other code. */

@@ -137,7 +137,7 @@ public final class BookingWorkflow {
   }
 
   /** A stack trace is stored in the run, and would differ with the caller of the simulator. */
-  private static <T extends Exception> T removeStackTrace(T exception) {
+  public static <T extends Exception> T removeStackTrace(T exception) {
     exception.setStackTrace(new StackTraceElement[0]);
     return exception;
   }

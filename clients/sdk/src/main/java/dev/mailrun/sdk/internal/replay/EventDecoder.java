@@ -218,7 +218,8 @@ final class EventDecoder implements ScopedState {
           throw values.parkRun(
               "event "
                   + call.sequence()
-                  + ", on which a lost task of another build may have acted,",
+                  + ", on which a lost task of another build may have acted"
+                  + " (if it cannot have, 'mailrun resume' lets the handler catch the error),",
               e);
         }
         throw raiseError(call, error);

@@ -72,7 +72,9 @@ final class Failures {
     return create(
         "Divergence",
         "run \"%s\" departs from its history at position %d: recorded %s, attempted %s"
-            .formatted(runId, position, recorded, attempted));
+                .formatted(runId, position, recorded, attempted)
+            + ". Deploy code that matches the history, or discard the rest of it with 'mailrun reset --position %d'"
+                .formatted(position));
   }
 
   static String describeCall(HistoryEntry entry) {

@@ -17,6 +17,7 @@ import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
@@ -57,6 +58,12 @@ final class HistoryCursor implements ScopedState {
   private int position;
   private int historyLength;
   private boolean reachedStep;
+  private boolean isStepStartRecorded;
+
+  /** The history length of the current task, and the outcomes that the handler has passed since. */
+  private int taskHistoryLength;
+
+  private int taskOutcomeCount;
   private boolean hasVersionDependentValue;
   private long replayCost;
   private int replayCostFactor = 1;
@@ -83,6 +90,8 @@ final class HistoryCursor implements ScopedState {
     this.skippedRanges = SkippedRanges.of(gate.getTask());
     this.historyLength = history.historyLength();
     this.reachedStep = history.reachedStep();
+    this.isStepStartRecorded = history.isStepStartRecorded();
+    this.taskHistoryLength = gate.getTask().getHistoryLength();
   }
 
   int getPosition() {
@@ -159,6 +168,15 @@ final class HistoryCursor implements ScopedState {
     return position - trailingMarkerCount <= firstPosition;
   }
 
+  /** See {@link VersionRules#findRequiredVersion}. */
+  int findRequiredVersion(String changeId) {
+    return VersionRules.findRequiredVersion(
+        getTask().getVersionConstraints(),
+        changeId,
+        taskOutcomeCount,
+        hasOnlyMarkersFrom(taskHistoryLength));
+  }
+
   /** Returns whether this task committed the last entries, and has started no step since. */
   boolean hasReachedStep() {
     // An empty commit also sets reachedStep.
@@ -227,6 +245,7 @@ final class HistoryCursor implements ScopedState {
     replayCost += replayCostFactor * estimateReplayCost(entry);
     reads.addEntry(entry, position, scopeStartPosition);
     headers.addWait(entry.getWait());
+    taskOutcomeCount += position < taskHistoryLength ? 0 : VersionRules.countOutcomes(entry);
     position++;
     if (!skippedFailures.isEmpty() && !entry.hasMarker()) {
       skippedFailures.clear();
@@ -302,12 +321,23 @@ final class HistoryCursor implements ScopedState {
         getTask().getHasReplacedFailure()
             && historyLength == getTask().getHistoryLength()
             && !reachedStep;
-    if (!buffer.needsCommitBeforeStep() && !needsKeyScheme && !needsCodecRecord && !racesResume) {
+    boolean needsStartRecord = !isStepStartRecorded && getTask().getRecordsStepStarts();
+    if (!buffer.needsCommitBeforeStep()
+        && !needsKeyScheme
+        && !needsCodecRecord
+        && !racesResume
+        && !needsStartRecord) {
       parkForSharedValue();
       return false;
     }
-    awaitAnswer(drainBuffer(commit -> {}), replayCost >= BLOCKING_REPLAY_COST);
+    awaitAnswer(drainBuffer(this::addStepStart), replayCost >= BLOCKING_REPLAY_COST);
     return true;
+  }
+
+  private void addStepStart(CommitTask.Builder commit) {
+    if (getTask().getRecordsStepStarts()) {
+      commit.setStartsStep(true).addAllCalledChangeIds(versions.listCalledChangeIds());
+    }
   }
 
   /** Returns the task's permit, unless it has none or an earlier call has used it. */
@@ -324,7 +354,8 @@ final class HistoryCursor implements ScopedState {
     // If a replay has outlasted one permit, the next one should find the handler at its step.
     boolean prefersBlocking =
         findPermit() != null || (gate.expectsResumption() && replayCost >= BLOCKING_REPLAY_COST);
-    awaitAnswer(drainBuffer(commit -> commit.setPermitRequest(request)), prefersBlocking);
+    awaitAnswer(
+        drainBuffer(commit -> addStepStart(commit.setPermitRequest(request))), prefersBlocking);
   }
 
   void onStepStart() {
@@ -426,6 +457,11 @@ final class HistoryCursor implements ScopedState {
     skippedRanges = SkippedRanges.of(getTask());
     historyLength = answer.historyLength();
     reachedStep = answer.reachedStep();
+    isStepStartRecorded = answer.isStepStartRecorded();
+    if (taskHistoryLength != getTask().getHistoryLength()) {
+      taskHistoryLength = getTask().getHistoryLength();
+      taskOutcomeCount = 0;
+    }
   }
 
   private static long estimateReplayCost(HistoryEntry entry) {

@@ -10,5 +10,15 @@ import java.util.List;
  * @param historyLength the number of committed entries
  * @param reachedStep whether an earlier execution for this task already ran up to a step that
  *     follows the history, so that the code before that step is a replay too
+ * @param isStepStartRecorded whether the run has recorded that such a step starts
  */
-public record HistorySlice(List<HistoryEntry> entries, int historyLength, boolean reachedStep) {}
+public record HistorySlice(
+    List<HistoryEntry> entries,
+    int historyLength,
+    boolean reachedStep,
+    boolean isStepStartRecorded) {
+  /** Creates the slice of a task without {@code records_step_starts}. */
+  public HistorySlice(List<HistoryEntry> entries, int historyLength, boolean reachedStep) {
+    this(entries, historyLength, reachedStep, false);
+  }
+}

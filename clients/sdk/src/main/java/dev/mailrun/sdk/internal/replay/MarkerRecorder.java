@@ -8,6 +8,7 @@ import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.VersionRules;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,7 +18,9 @@ import java.util.function.Supplier;
  *
  * <p>A run never executes both branches of a change. A build that has the change commits its marker
  * before any step of either branch. A build without it can start a step of the old branch and leave
- * no entry. If such a build may have lost a task of the run, the next task records version 0.
+ * no entry. If such a build may have lost a task of the run, the next task records version 0. So it
+ * does where the run has recorded the start of a step, or a reset has discarded a step. The leader
+ * parks the run in place of a version 0 that rests on a build whose changes it does not know.
  */
 final class MarkerRecorder {
   private final HistoryCursor cursor;
@@ -86,6 +89,7 @@ final class MarkerRecorder {
   int selectVersion(String changeId, int latestVersion, boolean retired) {
     HistoryEntry recorded = cursor.peek();
     SelectedVersions versions = cursor.getVersions();
+    versions.addCall(changeId);
     Integer knownVersion = versions.getVersion(changeId);
     int oldestVersion = retired ? latestVersion : 0;
     int version = oldestVersion;
@@ -95,12 +99,15 @@ final class MarkerRecorder {
       version = selectNewVersion(changeId, oldestVersion, latestVersion);
       HistoryEntry.Builder entry = createEntry(MARKER_KIND_VERSION, changeId, version).toBuilder();
       entry.getMarkerBuilder().setRetired(retired);
+      if (cursor.getTask().getStateMachineVersion() >= VersionRules.FIRST_VERSION) {
+        entry.getMarkerBuilder().setFollowsUnmarkedCall(versions.replaysUnmarkedCall(changeId));
+      }
       cursor.append(entry.build());
     } else if (isVersionMarker(recorded) && recorded.getMarker().getName().equals(changeId)) {
       version = (int) recorded.getMarker().getValue();
       cursor.advance();
     } else if (!retired) {
-      versions.addUnmarkedChange(changeId);
+      versions.addUnmarkedCall(changeId, cursor.getPosition());
       return 0;
     }
     if (version < oldestVersion || version > latestVersion) {
@@ -115,9 +122,13 @@ final class MarkerRecorder {
     return version;
   }
 
-  /** The node parks a restored run whose chosen version the code lacks, and names both. */
+  /** The node parks a run whose required or chosen version the code lacks, and names both. */
   private int selectNewVersion(String changeId, int oldestVersion, int latestVersion) {
-    int chosenVersion = cursor.getTask().getChosenVersionsOrDefault(changeId, -1);
+    int requiredVersion = cursor.findRequiredVersion(changeId);
+    int chosenVersion =
+        requiredVersion == VersionRules.UNCONSTRAINED
+            ? cursor.getTask().getChosenVersionsOrDefault(changeId, VersionRules.UNCONSTRAINED)
+            : requiredVersion;
     if (chosenVersion >= 0) {
       return Math.clamp(chosenVersion, oldestVersion, latestVersion);
     }
@@ -130,8 +141,9 @@ final class MarkerRecorder {
     return task.hasEarlierBuilds()
         && cursor.hasOnlyMarkersFrom(task.getHistoryLength())
         // Under worker protocol 2, a build with the change keeps an expired version.
-        && (!task.getEarlierBuilds().getChangeIdsList().contains(changeId)
-            || cursor.getVersions().hasExpired(changeId));
+        && (!VersionRules.isCovered(task.getEarlierBuilds(), changeId)
+            || (cursor.getVersions().hasExpired(changeId)
+                && task.getEarlierBuilds().getMinProtocolVersion() <= 2));
   }
 
   static boolean isVersionMarker(HistoryEntry entry) {

@@ -274,6 +274,9 @@ final class ScopeRunner {
               ? cursor.getPosition()
               : scope.getSkipFrom();
       iterationCount = marker.getValue();
+      if (scope.getSkipFrom() < cursor.getPosition() - 1) {
+        cursor.getVersions().forgetUnmarkedCallsFrom(scope.getSkipFrom());
+      }
       for (OpenScope<?> enclosing : openScopes) {
         // At its start, it has skipped version markers that were recorded inside this scope.
         if (enclosing.startPosition > startPosition) {

@@ -1,9 +1,12 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ScopeRecord;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,6 +26,36 @@ final class SelectedVersions implements ScopedState {
 
   private final Set<String> expiredChangeIds = new HashSet<>();
 
+  /** The position of the first call without a marker that no record of a scope replaces. */
+  private final Map<String, Integer> unmarkedPositionsByChangeId = new HashMap<>();
+
+  private final Set<String> calledChangeIds = new TreeSet<>();
+
+  void addCall(String changeId) {
+    calledChangeIds.add(changeId);
+  }
+
+  /** Returns as many of the changes with a call in this execution as a commit may name. */
+  List<String> listCalledChangeIds() {
+    return calledChangeIds.stream().limit(Limits.MAX_NAME_COUNT).toList();
+  }
+
+  /** Sets version 0 for a change whose call at {@code position} has no marker. */
+  void addUnmarkedCall(String changeId, int position) {
+    unmarkedPositionsByChangeId.putIfAbsent(changeId, position);
+    addUnmarkedChange(changeId);
+  }
+
+  /** Returns whether every replay makes a call for the change that has no marker. */
+  boolean replaysUnmarkedCall(String changeId) {
+    return unmarkedPositionsByChangeId.containsKey(changeId);
+  }
+
+  /** Notes that a record replaces the code from {@code firstPosition} on in later replays. */
+  void forgetUnmarkedCallsFrom(int firstPosition) {
+    unmarkedPositionsByChangeId.values().removeIf(position -> position >= firstPosition);
+  }
+
   /** Returns null if the handler has not passed the change, or its version has expired. */
   @Nullable Integer getVersion(String changeId) {
     return iterationChangeIds.stream().anyMatch(changeIds -> changeIds.contains(changeId))
@@ -35,8 +68,7 @@ final class SelectedVersions implements ScopedState {
     versionsByChangeId.putIfAbsent(changeId, version);
   }
 
-  /** Sets version 0 for a change that the history has passed without a marker. */
-  void addUnmarkedChange(String changeId) {
+  private void addUnmarkedChange(String changeId) {
     if (iterationChangeIds.isEmpty()) {
       addVersion(changeId, 0);
     } else if (getVersion(changeId) == null) {

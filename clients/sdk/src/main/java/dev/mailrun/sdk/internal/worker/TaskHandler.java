@@ -35,6 +35,7 @@ final class TaskHandler {
   private final boolean isAdmittedToCache;
   private int historyLength;
   private boolean reachedStep;
+  private boolean isStepStartRecorded;
   private boolean cancellationRequested;
   private volatile boolean hasAnnouncedStep;
 
@@ -61,6 +62,7 @@ final class TaskHandler {
     this.skippedRanges = SkippedRanges.of(task);
     this.historyLength = task.getHistoryLength();
     this.reachedStep = task.hasPermit();
+    this.isStepStartRecorded = task.getVersionConstraints().getStepStarted();
     List<HistoryEntry> entries = HistoryBlocks.expand(task.getHistoryList());
     this.historyPrefix = task.getFirstPosition() == 0 ? entries : List.of();
     this.seenBytes = HistoryBlocks.computeExpandedSize(task);
@@ -106,13 +108,14 @@ final class TaskHandler {
   /** Resumes the handler if it is blocked, and otherwise replays it. */
   void start(TaskOwner owner) {
     if (isBlocked) {
-      var history = new HistorySlice(resumeEntries, historyLength, reachedStep);
+      var history =
+          new HistorySlice(resumeEntries, historyLength, reachedStep, isStepStartRecorded);
       isBlocked = false;
       resumeEntries = List.of();
       requireNonNull(execution).resume(owner, history);
       return;
     }
-    var history = new HistorySlice(historyPrefix, historyLength, reachedStep);
+    var history = new HistorySlice(historyPrefix, historyLength, reachedStep, isStepStartRecorded);
     execution =
         new HandlerExecution(workflow.definition, workflow.environment, task, history, owner);
     if (cancellationRequested) {
@@ -219,6 +222,7 @@ final class TaskHandler {
     }
     historyLength = commit.getPosition() + entries.size();
     reachedStep = !result.hasResolvedEntry();
+    isStepStartRecorded = commit.getStartsStep();
     if (keepsEntries) {
       addCommittedEntries(commit.getPosition(), entries);
     }

@@ -122,6 +122,7 @@ public final class WorkerCore {
             .setWorkerId(settings.workerId())
             .setInstanceId(random.nextLong())
             .setBuildId(settings.buildId())
+            .putAllDeclaredChanges(settings.declaredChanges())
             .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
             .addAllWorkflows(workflows.stream().map(WorkflowDefinition::name).toList())
             .build();

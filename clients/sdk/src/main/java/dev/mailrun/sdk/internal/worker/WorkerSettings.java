@@ -1,6 +1,8 @@
 package dev.mailrun.sdk.internal.worker;
 
+import dev.mailrun.protocol.DeclaredChanges;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The configuration of a {@link WorkerCore}.
@@ -11,6 +13,7 @@ import java.util.List;
  * @param maxTaskBytes the serialized size of tasks and their results. Cached handlers take half as
  *     much again
  * @param maxCachedHandlers the number of suspended handlers of long runs that stay in memory
+ * @param declaredChanges by workflow. One without an entry declares that it has no change
  */
 public record WorkerSettings(
     List<String> seedAddresses,
@@ -19,7 +22,8 @@ public record WorkerSettings(
     String buildId,
     int maxConcurrentTasks,
     long maxTaskBytes,
-    int maxCachedHandlers) {
+    int maxCachedHandlers,
+    Map<String, DeclaredChanges> declaredChanges) {
   public static final int DEFAULT_MAX_CONCURRENT_TASKS = 2048;
   public static final int DEFAULT_MAX_CACHED_HANDLERS = 256;
 
@@ -37,6 +41,26 @@ public record WorkerSettings(
       throw new IllegalArgumentException(
           "maxCachedHandlers must not be negative, but is " + maxCachedHandlers);
     }
+  }
+
+  /** Creates the settings of a worker whose code has no call for any change. */
+  public WorkerSettings(
+      List<String> seedAddresses,
+      String accessToken,
+      String workerId,
+      String buildId,
+      int maxConcurrentTasks,
+      long maxTaskBytes,
+      int maxCachedHandlers) {
+    this(
+        seedAddresses,
+        accessToken,
+        workerId,
+        buildId,
+        maxConcurrentTasks,
+        maxTaskBytes,
+        maxCachedHandlers,
+        Map.of());
   }
 
   /** Creates settings with default limits and no access token. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.CompletedSteps;
 import dev.mailrun.protocol.DescribeRun;
@@ -13,6 +14,7 @@ import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
@@ -138,6 +140,14 @@ final class WorkerHarness implements AutoCloseable {
   void resume() {
     submit(Command.newBuilder().setRunId(RUN_ID).setResume(ResumeRun.getDefaultInstance()));
     waitUntilIdle();
+  }
+
+  CommandResult reset(ResetRun.Builder reset) {
+    Command command =
+        Command.newBuilder().setRunId(RUN_ID).setReset(reset.setRequestToken(++sendCount)).build();
+    CommandResult result = read(unused -> node.apply(command));
+    waitUntilIdle();
+    return result;
   }
 
   void advanceTime(Duration duration) {

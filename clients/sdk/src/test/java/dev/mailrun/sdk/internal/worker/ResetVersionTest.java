@@ -1,0 +1,190 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.NamedNumber;
+import dev.mailrun.protocol.ResetRun;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.Step;
+import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reset or resume keeps a run on the branch that it has begun, unless another is chosen. */
+@ParameterizedClass(name = "threaded = {0}")
+@ValueSource(booleans = {false, true})
+final class ResetVersionTest {
+  private static final EventKey<String> PAYMENT = EventKey.of("payment", String.class);
+
+  private final WorkerHarness harness;
+  private final List<String> attempts = new CopyOnWriteArrayList<>();
+  private volatile boolean isOutage = true;
+
+  ResetVersionTest(boolean threaded) {
+    harness = new WorkerHarness(threaded);
+  }
+
+  @AfterEach
+  void closeHarness() {
+    harness.close();
+  }
+
+  @Test
+  void resetRepeatsTheOldBranchAndTakesALaterChange() {
+    failRunAndDeploy(0, 1);
+
+    harness.reset(ResetRun.newBuilder());
+
+    assertThat(attempts).containsExactly("charge-0", "charge-0");
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void resetToAnEarlierPositionRepeatsTheOldBranch() {
+    failRunAndDeploy(0, 1);
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+
+    assertThat(attempts).containsExactly("charge-0", "charge-0");
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void discardedMarkerNeedsForceAndKeepsItsVersion() {
+    failRunAndDeploy(1, 2);
+
+    assertThat(harness.reset(ResetRun.newBuilder().setPosition(2)).getMessage())
+        .contains("the version of change \"api\"");
+    harness.reset(ResetRun.newBuilder().setPosition(2).setForce(true));
+
+    assertThat(attempts).containsExactly("charge-1", "charge-1");
+  }
+
+  @Test
+  void chosenVersionReplacesTheMarkerAfterARollback() {
+    failRunAndDeploy(1, 2);
+
+    assertThat(harness.reset(chooseVersion(2)).getResetPosition()).isEqualTo(2);
+
+    assertThat(attempts).containsExactly("charge-1", "charge-2");
+  }
+
+  @Test
+  void runThatHasParkedOnThePreviousBuildIsResetWithAChosenVersion() {
+    failRunAndDeploy(1, 0);
+    harness.reset(ResetRun.newBuilder());
+    assertThat(harness.describe().getFailure().getMessage()).contains("mailrun reset --position 2");
+
+    assertThat(harness.reset(chooseVersion(0).setDryRun(true)).getCode()).isEqualTo(RESULT_CODE_OK);
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    harness.reset(chooseVersion(0));
+
+    assertThat(attempts).containsExactly("charge-1", "charge-0");
+    assertThat(harness.getResultJson()).isEqualTo("0");
+  }
+
+  @Test
+  void resumeOfARunThatParksOnFailureRepeatsTheOldBranch() {
+    harness.deployAll(defineParkingWorkflow(0));
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.send(PAYMENT, "paid");
+    isOutage = false;
+    harness.deployAll(defineParkingWorkflow(1));
+
+    harness.resume();
+
+    assertThat(attempts).containsExactly("charge-0", "charge-0");
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void changeAfterPartlyCompletedParallelStepsHasItsLatestVersion() {
+    harness.run(
+        (context, unused) -> {
+          context.parallel(
+              List.of(
+                  Step.of("pack", String.class, step -> "packed"),
+                  Step.of("charge", String.class, step -> charge(0))));
+          return context.getVersion("later", 1);
+        });
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder());
+
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void historyThatNoCodeMatchesIsDiscardedOnlyWithForce() {
+    harness.run(
+        (context, unused) -> {
+          context.step("book", step -> attempts.add("book"));
+          return context.waitFor(PAYMENT).payload();
+        });
+    harness.deploy(
+        (context, unused) -> {
+          var unusedId = context.randomUuid();
+          context.step("book", step -> attempts.add("book"));
+          return context.waitFor(PAYMENT).payload();
+        });
+    harness.send(PAYMENT, "paid");
+
+    assertThat(harness.reset(ResetRun.newBuilder().setPosition(0)).getMessage())
+        .contains("the completed step \"book\"");
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+
+    assertThat(attempts).containsExactly("book", "book");
+    assertThat(harness.getResultJson()).isEqualTo("\"paid\"");
+  }
+
+  private static ResetRun.Builder chooseVersion(int version) {
+    return ResetRun.newBuilder()
+        .setChosenVersion(NamedNumber.newBuilder().setName("api").setNumber(version));
+  }
+
+  private void failRunAndDeploy(int failingVersion, int nextVersion) {
+    harness.run(createHandler(failingVersion));
+    harness.send(PAYMENT, "paid");
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_FAILED);
+    isOutage = false;
+    harness.deploy(createHandler(nextVersion));
+  }
+
+  private WorkflowDefinition<Integer> defineParkingWorkflow(int latestVersion) {
+    return WorkflowDefinition.of(
+            WorkerHarness.WORKFLOW, Integer.class, createHandler(latestVersion))
+        .parkOnFailure();
+  }
+
+  /** Code with the latest version 0 has no call. */
+  private Workflow<Integer, Integer> createHandler(int latestVersion) {
+    return (context, unused) -> {
+      context.waitFor(PAYMENT);
+      context.step("pack", step -> {});
+      int version = selectVersion(context, "api", latestVersion);
+      context.step("charge-" + version, String.class, step -> charge(version));
+      return selectVersion(context, "later", Math.min(latestVersion, 1));
+    };
+  }
+
+  private static int selectVersion(WorkflowContext context, String changeId, int latestVersion) {
+    return latestVersion == 0 ? 0 : context.getVersion(changeId, latestVersion);
+  }
+
+  private String charge(int version) {
+    attempts.add("charge-" + version);
+    if (isOutage) {
+      throw new TerminalException("no response");
+    }
+    return "charged";
+  }
+}

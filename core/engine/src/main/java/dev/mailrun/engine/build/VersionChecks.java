@@ -1,0 +1,113 @@
+package dev.mailrun.engine.build;
+
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
+
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.parking.RunnableTime;
+import dev.mailrun.protocol.BuildRecord;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.VersionConstraints;
+import dev.mailrun.protocol.VersionRules;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the build {@code current} may record the version markers of a commit. A worker
+ * commits a version before any step of its branch, so a refusal is early enough, whatever its SDK.
+ *
+ * @param restored null unless the run is restored
+ */
+public record VersionChecks(
+    RunRecord.Builder record,
+    BuildRecord current,
+    BuildLedger ledger,
+    PartitionPolicy policy,
+    @Nullable RestoredVersions restored) {
+  private static final String REMEDY = "'mailrun resume --choose-version %s:VERSION'";
+
+  /** Restates the constraints of {@code task} in the fields that a worker of 0.4.0 reads. */
+  public static void translateConstraints(Task.Builder task, int protocolVersion) {
+    VersionConstraints constraints = task.getVersionConstraints();
+    if (constraints.getStepStarted() || constraints.getDiscardedOutcomeCount() > 0) {
+      task.clearChosenVersions()
+          .setEarlierBuilds(
+              task.hasEarlierBuilds()
+                  ? task.getEarlierBuilds().toBuilder().clearChangeIds()
+                  : EarlierBuilds.newBuilder()
+                      .setAllowsDecodeError(true)
+                      .setMinProtocolVersion(protocolVersion));
+    }
+    task.putAllChosenVersions(constraints.getVersionsMap());
+  }
+
+  /** Returns why the run must park in place of {@code commit}, or null if it need not. */
+  public @Nullable String findObjection(CommitTask commit) {
+    int outcomeCount = 0;
+    boolean followsOnlyMarkers = true;
+    for (HistoryEntry entry : commit.getEntriesList()) {
+      if (entry.getMarker().getKind() == MARKER_KIND_VERSION) {
+        String objection = findObjection(entry.getMarker(), outcomeCount, followsOnlyMarkers);
+        if (objection != null) {
+          return objection;
+        }
+      }
+      outcomeCount += VersionRules.countOutcomes(entry);
+      followsOnlyMarkers &= entry.hasMarker();
+    }
+    return null;
+  }
+
+  private @Nullable String findObjection(
+      MarkerEntry marker, int outcomeCount, boolean followsOnlyMarkers) {
+    String changeId = marker.getName();
+    VersionConstraints constraints = record.getVersionConstraints();
+    int requiredVersion =
+        VersionRules.findRequiredVersion(constraints, changeId, outcomeCount, followsOnlyMarkers);
+    if (requiredVersion != VersionRules.UNCONSTRAINED) {
+      // As in a replay, a retired change may have been passed by code that has removed its call.
+      return marker.getValue() == requiredVersion
+              || (marker.getRetired() && !constraints.containsVersions(changeId))
+          ? null
+          : ("The run needs version %d of change \"%s\", but build \"%s\" selected %d."
+                  + " Deploy code that has that version, or choose another with "
+                  + REMEDY)
+              .formatted(
+                  requiredVersion, changeId, current.getBuildId(), marker.getValue(), changeId);
+    }
+    if (restored != null && policy.getRestored()) {
+      return restored.findObjection(marker);
+    }
+    return marker.getValue() == 0 && policy.getStateMachineVersion() >= VersionRules.FIRST_VERSION
+        ? findUnknownBuild(changeId)
+        : null;
+  }
+
+  /** A lost task justifies version 0 only if its build is known to lack the change. */
+  private @Nullable String findUnknownBuild(String changeId) {
+    List<BuildRecord> lostBuilds =
+        ledger.listLostBuilds(current, RunnableTime.getRunnableSince(record));
+    if (lostBuilds.isEmpty()
+        || lostBuilds.stream().anyMatch(lost -> BuildChanges.lacksChange(lost, changeId))) {
+      return null;
+    }
+    String buildId =
+        lostBuilds.stream()
+            .filter(lost -> !BuildChanges.listCoveredChanges(lost).contains(changeId))
+            .findFirst()
+            .orElse(lostBuilds.getFirst())
+            .getBuildId();
+    return ("%s may have lost a task of the run, and it is unknown whether it has change \"%s\"."
+            + " Start a worker of that build, or run "
+            + REMEDY
+            + " with its version, or 0 for code without the change")
+        .formatted(
+            buildId.isEmpty() ? "An earlier build" : "Build \"" + buildId + "\"",
+            changeId,
+            changeId);
+  }
+}

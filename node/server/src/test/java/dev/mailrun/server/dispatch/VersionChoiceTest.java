@@ -1,0 +1,161 @@
+package dev.mailrun.server.dispatch;
+
+import static dev.mailrun.server.partition.TestCommands.WORKFLOW;
+import static dev.mailrun.server.partition.TestCommands.createCommit;
+import static dev.mailrun.server.partition.TestCommands.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.DeclaredChanges;
+import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.KeyScheme;
+import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.NamedNumber;
+import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.ResumeRun;
+import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.partition.LeaderHarness;
+import dev.mailrun.server.partition.TestWorker;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a leader concludes from the lost task of another build, also for workers of 0.4.0. */
+class VersionChoiceTest {
+  private static final String CHANGE_ID = "carrier";
+  private static final int PARKED = -1;
+
+  private final LeaderHarness harness = new LeaderHarness();
+
+  @BeforeEach
+  void startRun() {
+    harness.submit(createStart("run"));
+  }
+
+  @Test
+  void buildWithoutTheCallGivesVersion0AndRecordsNoStepStarts() {
+    Task task = loseTask(TestWorker.createHello("old"), null);
+
+    assertThat(task.getRecordsStepStarts()).isFalse();
+    assertThat(passChange()).isZero();
+  }
+
+  @Test
+  void buildWithTheCallGivesTheLatestVersionIfItHasStartedNoStep() {
+    Task task = loseTask(createDeclaringHello(), null);
+    harness.reelect();
+
+    assertThat(task.getRecordsStepStarts()).isTrue();
+    assertThat(passChange()).isOne();
+  }
+
+  @Test
+  void buildWithADisabledCallGivesVersion0IfItHasStartedAStep() {
+    loseTask(createDeclaringHello(), CommitTask.newBuilder().setStartsStep(true));
+    harness.reelect();
+
+    assertThat(passChange()).isZero();
+  }
+
+  @Test
+  void reportedCallEndsTheRecordingOfStepStarts() {
+    loseTask(
+        createDeclaringHello(),
+        CommitTask.newBuilder().setStartsStep(true).addCalledChangeIds(CHANGE_ID));
+
+    assertThat(loseTask(createDeclaringHello(), null).getRecordsStepStarts()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void buildOfRelease040ParksTheRunUntilAVersionIsChosen(int version) {
+    loseTask(TestWorker.createHello("old").setProtocolVersion(4), null);
+    assertThat(passChange()).isEqualTo(PARKED);
+
+    resume(
+        ResumeRun.newBuilder()
+            .setChosenVersion(NamedNumber.newBuilder().setName(CHANGE_ID).setNumber(version)));
+
+    assertThat(passChange()).isEqualTo(version);
+  }
+
+  @Test
+  void resumeAllowsADecodingErrorOnlyAfterEarlierLosses() {
+    loseTask(TestWorker.createHello("old"), null);
+    TestWorker worker = attach(TestWorker.createHello("new"));
+    Task task = worker.takeTasksAfter(5_000).getFirst();
+    assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isFalse();
+    var failure =
+        FailTask.newBuilder()
+            .setInstanceId(task.getInstanceId())
+            .setPark(true)
+            .setDecodingFailed(true);
+    worker.commit(
+        Request.newBuilder()
+            .setTaskToken(task.getToken())
+            .setCommand(Command.newBuilder().setRunId("run").setFailTask(failure))
+            .build());
+    harness.advanceMillis(50);
+
+    resume(ResumeRun.newBuilder());
+    // Any entry advances log time, which dates the next loss.
+    harness.submit(createStart("run"));
+
+    assertThat(
+            loseTask(TestWorker.createHello("third"), null)
+                .getEarlierBuilds()
+                .getAllowsDecodeError())
+        .isTrue();
+    assertThat(
+            loseTask(TestWorker.createHello("new"), null).getEarlierBuilds().getAllowsDecodeError())
+        .isFalse();
+  }
+
+  private void resume(ResumeRun.Builder resume) {
+    harness.submit(Command.newBuilder().setRunId("run").setResume(resume).build());
+    harness.advanceMillis(50);
+  }
+
+  private static WorkerHello.Builder createDeclaringHello() {
+    return TestWorker.createHello("old")
+        .putDeclaredChanges(WORKFLOW, DeclaredChanges.newBuilder().addChangeIds(CHANGE_ID).build());
+  }
+
+  private TestWorker attach(WorkerHello.Builder hello) {
+    var worker = new TestWorker(harness, hello, 1);
+    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+    return worker;
+  }
+
+  private Task loseTask(WorkerHello.Builder hello, CommitTask.Builder commit) {
+    TestWorker worker = attach(hello);
+    Task task = worker.takeTasksAfter(5_000).getFirst();
+    if (commit != null) {
+      worker.commit(createCommit(task, commit));
+      harness.advanceMillis(50);
+    }
+    harness.dispatcher.detach(worker.session);
+    return task;
+  }
+
+  /** Selects a version as the SDK of 0.4.0 does. Returns it if it is recorded, or else PARKED. */
+  private int passChange() {
+    TestWorker worker = attach(TestWorker.createHello("new").setProtocolVersion(4));
+    Task task = worker.takeTasksAfter(5_000).getFirst();
+    boolean needsVersion0 =
+        task.hasEarlierBuilds() && !task.getEarlierBuilds().getChangeIdsList().contains(CHANGE_ID);
+    int version = task.getChosenVersionsOrDefault(CHANGE_ID, needsVersion0 ? 0 : 1);
+    var commit = CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
+    var marker = commit.addEntriesBuilder().getMarkerBuilder();
+    marker.setKind(MarkerKind.MARKER_KIND_VERSION).setName(CHANGE_ID).setValue(version);
+    var result = worker.commit(createCommit(task, commit));
+    harness.advanceMillis(50);
+    harness.dispatcher.detach(worker.session);
+    return result.get().getCode() == ResultCode.RESULT_CODE_OK ? version : PARKED;
+  }
+}

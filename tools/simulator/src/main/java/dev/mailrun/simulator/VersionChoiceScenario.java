@@ -1,0 +1,213 @@
+package dev.mailrun.simulator;
+
+import static dev.mailrun.simulator.workload.BookingWorkflow.removeStackTrace;
+
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.DeclaredChanges;
+import dev.mailrun.protocol.NamedNumber;
+import dev.mailrun.protocol.ResetRun;
+import dev.mailrun.protocol.ResumeRun;
+import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.VersionRules;
+import dev.mailrun.sdk.workflow.StepFailedException;
+import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.WorkflowContext;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.simulator.cluster.SimulatedWorker;
+import dev.mailrun.simulator.history.Violation;
+import dev.mailrun.simulator.workload.Operator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * A worker is killed before or inside the step that a change replaces, and a build with the change
+ * takes over. Then a run fails in that step, and is reset across deploys and rollbacks.
+ */
+final class VersionChoiceScenario {
+  private static final String WORKFLOW = "versioned";
+  private static final String CHANGE_ID = "carrier";
+  private static final String REPAIRED_RUN_ID = "repaired";
+  private static final List<String> RUN_IDS = RunSendScenario.createRunIds("order-", 8);
+  private static final DeclaredChanges NO_CHANGE = DeclaredChanges.getDefaultInstance();
+  private static final DeclaredChanges THE_CHANGE =
+      DeclaredChanges.newBuilder().addChangeIds(CHANGE_ID).build();
+
+  /** The code of the build that loses its tasks. */
+  private enum LostBuild {
+    WITHOUT_CALL,
+    WITH_CALL,
+    WITH_DISABLED_CALL,
+    WITH_COMPUTED_ID,
+    WITH_LATE_DECLARATION
+  }
+
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final Operator operator;
+  private final SimulatedWorker worker;
+  private final Map<String, Set<Integer>> branchesByRunId = new HashMap<>();
+  private boolean killsAtStart;
+  private boolean killsInStep;
+  private boolean failsStep;
+
+  private VersionChoiceScenario(Simulation simulation) {
+    this.simulation = simulation;
+    random = simulation.random.split();
+    operator = new Operator(simulation.scheduler, simulation.cluster, random);
+    simulation.cluster.addWorker(
+        List.of(WorkflowDefinition.of("idle", Void.class, (_, _) -> true)));
+    worker = simulation.cluster.getWorkers().getLast();
+  }
+
+  static void run(Simulation simulation) {
+    var scenario = new VersionChoiceScenario(simulation);
+    scenario.loseTasks();
+    scenario.resetRun();
+  }
+
+  private void loseTasks() {
+    LostBuild lost = LostBuild.values()[random.nextInt(LostBuild.values().length)];
+    boolean makesCall =
+        lost == LostBuild.WITH_CALL || (lost == LostBuild.WITH_COMPUTED_ID && random.nextBoolean());
+    if (lost == LostBuild.WITH_LATE_DECLARATION) {
+      deploy("lost", NO_CHANGE, false);
+      startRuns(List.of("first"));
+      waitForStatus("first", RunStatus.RUN_STATUS_COMPLETED);
+    }
+    killsAtStart = random.nextBoolean();
+    killsInStep = !killsAtStart;
+    deploy(
+        "lost",
+        switch (lost) {
+          case WITHOUT_CALL -> NO_CHANGE;
+          case WITH_COMPUTED_ID -> VersionRules.ALL_CHANGES;
+          default -> THE_CHANGE;
+        },
+        makesCall);
+    startRuns(RUN_IDS);
+    simulation.cluster.waitUntil(
+        "the worker is killed", () -> worker.getProcess() == null, Operator.TIMEOUT);
+    killsAtStart = false;
+    killsInStep = false;
+    deploy("successor", THE_CHANGE, true);
+    for (String runId : RUN_IDS) {
+      if (lost == LostBuild.WITH_LATE_DECLARATION) {
+        resumeIfUnknown(runId);
+      }
+      waitForStatus(runId, RunStatus.RUN_STATUS_COMPLETED);
+      Set<Integer> branches = branchesByRunId.getOrDefault(runId, Set.of());
+      if (branches.size() != 1 || (makesCall && branches.contains(0))) {
+        throw new Violation(
+            "DEPLOY-3", runId + " executed versions " + branches + " after " + lost);
+      }
+    }
+  }
+
+  private void resumeIfUnknown(String runId) {
+    simulation.cluster.waitUntil(
+        runId + " closes or parks",
+        () -> operator.describeRun(runId).getStatus() != RunStatus.RUN_STATUS_RUNNING,
+        Operator.TIMEOUT);
+    if (operator.describeRun(runId).getFailure().getType().equals("VersionUnknown")) {
+      var resume = ResumeRun.newBuilder().setChosenVersion(createChoice(0));
+      execute(Command.newBuilder().setRunId(runId).setResume(resume));
+    }
+  }
+
+  private void resetRun() {
+    failsStep = true;
+    deploy("old", NO_CHANGE, false);
+    startRuns(List.of(REPAIRED_RUN_ID));
+    waitForStatus(REPAIRED_RUN_ID, RunStatus.RUN_STATUS_FAILED);
+    deploy("new", THE_CHANGE, true);
+    resetAndCheck(ResetRun.newBuilder(), RunStatus.RUN_STATUS_FAILED, Set.of(0));
+    resetAndCheck(
+        ResetRun.newBuilder().setChosenVersion(createChoice(1)),
+        RunStatus.RUN_STATUS_FAILED,
+        Set.of(1));
+    failsStep = false;
+    deploy("old", NO_CHANGE, false);
+    resetAndCheck(ResetRun.newBuilder(), RunStatus.RUN_STATUS_PARKED, Set.of());
+    resetAndCheck(
+        ResetRun.newBuilder().setChosenVersion(createChoice(0)),
+        RunStatus.RUN_STATUS_COMPLETED,
+        Set.of(0));
+  }
+
+  private void resetAndCheck(ResetRun.Builder reset, RunStatus status, Set<Integer> expected) {
+    branchesByRunId.clear();
+    reset.setRequestToken(random.nextLong() | 1);
+    execute(Command.newBuilder().setRunId(REPAIRED_RUN_ID).setReset(reset));
+    waitForStatus(REPAIRED_RUN_ID, status);
+    Set<Integer> branches = branchesByRunId.getOrDefault(REPAIRED_RUN_ID, Set.of());
+    if (!branches.equals(expected)) {
+      throw new Violation(
+          "DEPLOY-3", "a reset executed versions " + branches + ", not " + expected);
+    }
+  }
+
+  private static NamedNumber.Builder createChoice(int version) {
+    return NamedNumber.newBuilder().setName(CHANGE_ID).setNumber(version);
+  }
+
+  private void execute(Command.Builder command) {
+    operator.executeCommands(Stream.of(command.build()));
+  }
+
+  private void startRuns(List<String> runIds) {
+    operator.executeCommands(
+        runIds.stream().map(runId -> RunSendScenario.createStart(runId, WORKFLOW, 0)));
+  }
+
+  private void waitForStatus(String runId, RunStatus status) {
+    simulation.cluster.waitUntil(
+        runId + " has the status " + status,
+        () -> {
+          RunDescription run = operator.describeRun(runId);
+          if (run.getFailure().getType().equals("VersionUnknown")) {
+            throw new Violation("deploy", "the version of a run is needlessly unknown: " + run);
+          }
+          return run.getStatus() == status;
+        },
+        Operator.TIMEOUT);
+  }
+
+  private void deploy(String buildId, DeclaredChanges declared, boolean makesCall) {
+    worker.declareChanges(WORKFLOW, declared);
+    worker.deploy(
+        buildId,
+        List.of(
+            WorkflowDefinition.of(
+                WORKFLOW, Integer.class, (context, _) -> ship(context, makesCall))));
+  }
+
+  private int ship(WorkflowContext context, boolean makesCall) {
+    if (killsAtStart) {
+      simulation.scheduler.schedule(Duration.ZERO, worker::kill);
+    }
+    int version = makesCall ? context.getVersion(CHANGE_ID, 1) : 0;
+    String runId = context.runId();
+    try {
+      context.step("ship-" + version, _ -> executeBranch(runId, version));
+    } catch (StepFailedException e) {
+      throw removeStackTrace(e);
+    }
+    return version;
+  }
+
+  private void executeBranch(String runId, int version) {
+    branchesByRunId.computeIfAbsent(runId, _ -> new TreeSet<>()).add(version);
+    if (killsInStep) {
+      worker.kill();
+    } else if (failsStep) {
+      throw removeStackTrace(new TerminalException("the carrier is down"));
+    }
+  }
+}
