@@ -193,7 +193,9 @@ final class Assignment {
     }
     boolean isStale =
         StaleChoices.contradicts(
-            commit, unreportedBuilds, requireNonNull(run.getRun()).record.getVersionConstraints());
+            commit,
+            unreportedBuilds,
+            requireNonNull(getRun().getRun()).record.getVersionConstraints());
     if (!StaleChoices.hasOnlyMarkers(commit)) {
       unreportedBuilds = null;
     }
