@@ -9,7 +9,6 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
-import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
@@ -20,14 +19,15 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the build {@code current} may record the version markers of a commit. A worker
  * commits a version before any step of its branch, so a refusal is early enough, whatever its SDK.
  *
- * @param restored null unless the run is restored
+ * @param restored null unless the run and its cluster are in the restored state
+ * @param canChooseVersion whether a resume can end the parking for an unknown build
  */
 public record VersionChecks(
     RunRecord.Builder record,
     BuildRecord current,
     BuildLedger ledger,
-    PartitionPolicy policy,
-    @Nullable RestoredVersions restored) {
+    @Nullable RestoredVersions restored,
+    boolean canChooseVersion) {
   private static final String REMEDY = "'mailrun resume --choose-version %s:VERSION'";
 
   /** Restates the constraints of {@code task} in the fields that a worker of 0.4.0 reads. */
@@ -79,12 +79,10 @@ public record VersionChecks(
               .formatted(
                   requiredVersion, changeId, current.getBuildId(), marker.getValue(), changeId);
     }
-    if (restored != null && policy.getRestored()) {
+    if (restored != null) {
       return restored.findObjection(marker);
     }
-    return marker.getValue() == 0 && policy.getStateMachineVersion() >= VersionRules.FIRST_VERSION
-        ? findUnknownBuild(changeId)
-        : null;
+    return marker.getValue() == 0 && canChooseVersion ? findUnknownBuild(changeId) : null;
   }
 
   /** A lost task justifies version 0 only if its build is known to lack the change. */

@@ -17,6 +17,7 @@ import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.protocol.WorkerHello;
@@ -226,8 +227,13 @@ final class BuildTracker {
         return null;
       }
       RunRecord.Builder runRecord = requireNonNull(run.getRun()).record;
+      PartitionPolicy policy = engine.getPolicy();
       return new VersionChecks(
-              runRecord, record, ledger, engine.getPolicy(), findRestoredVersions(run))
+              runRecord,
+              record,
+              ledger,
+              policy.getRestored() ? findRestoredVersions(run) : null,
+              policy.getStateMachineVersion() >= VersionRules.FIRST_VERSION)
           .findObjection(commit);
     }
 
