@@ -232,6 +232,9 @@ public final class ApiClient implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(url + request.target()))
             .method(request.method(), request.body())
             .header("Content-Type", request.contentType());
+    if (request.idempotencyKey() != null) {
+      builder.header("Idempotency-Key", request.idempotencyKey());
+    }
     if (!token.isEmpty()) {
       builder.header("Authorization", "Bearer " + token);
     }

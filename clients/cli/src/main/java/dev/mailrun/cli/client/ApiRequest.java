@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the encoded path and query
  * @param serverWait how long the node was asked to delay its answer
+ * @param idempotencyKey the header of that name, or null
  */
 public record ApiRequest(
-    String method, String target, String contentType, BodyPublisher body, Duration serverWait) {
+    String method,
+    String target,
+    String contentType,
+    BodyPublisher body,
+    Duration serverWait,
+    @Nullable String idempotencyKey) {
   private static final String JSON_TYPE = "application/json";
 
   /** Creates a request for the path that consists of {@code segments}, which may be any text. */
@@ -26,7 +33,7 @@ public record ApiRequest(
       path.append('/').append(encode(segment.toString()));
     }
     return new ApiRequest(
-        method, path.toString(), JSON_TYPE, BodyPublishers.noBody(), Duration.ZERO);
+        method, path.toString(), JSON_TYPE, BodyPublishers.noBody(), Duration.ZERO, null);
   }
 
   /** Adds a query parameter, unless {@code value} is null. */
@@ -35,11 +42,19 @@ public record ApiRequest(
       return this;
     }
     String parameter = (target.contains("?") ? "&" : "?") + name + "=" + encode(value.toString());
-    return new ApiRequest(method, target + parameter, contentType, body, serverWait);
+    return new ApiRequest(
+        method, target + parameter, contentType, body, serverWait, idempotencyKey);
   }
 
   public ApiRequest withBody(String type, byte[] bytes) {
-    return new ApiRequest(method, target, type, BodyPublishers.ofByteArray(bytes), serverWait);
+    return new ApiRequest(
+        method, target, type, BodyPublishers.ofByteArray(bytes), serverWait, idempotencyKey);
+  }
+
+  /** Lets the cluster recognize the repetitions of the returned request, and delayed attempts. */
+  ApiRequest withNewIdempotencyKey() {
+    return new ApiRequest(
+        method, target, contentType, body, serverWait, UUID.randomUUID().toString());
   }
 
   public ApiRequest withJson(JsonNode json) {
@@ -55,7 +70,7 @@ public record ApiRequest(
   public ApiRequest withWait(String parameter, @Nullable Duration wait) {
     return wait == null
         ? this
-        : new ApiRequest(method, target, contentType, body, wait)
+        : new ApiRequest(method, target, contentType, body, wait, idempotencyKey)
             .withParameter(parameter, wait.toMillis());
   }
 

@@ -124,7 +124,7 @@ final class BulkOperation {
             run -> summary.addResult(run.path("runId").asText(), ApiClient.createObject()));
       } else if (!runs.isEmpty()) {
         TimeUnit.NANOSECONDS.sleep(reserveStartNanos(runs.size()) - System.nanoTime());
-        applyBatch(batchRequest, runs);
+        applyBatch(batchRequest.withNewIdempotencyKey(), runs);
       }
       reportProgress(progress);
       pageCount++;

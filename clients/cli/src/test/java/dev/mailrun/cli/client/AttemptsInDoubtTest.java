@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.mailrun.cli.common.ExitCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class AttemptsInDoubtTest extends ScriptedServerTestBase {
   private static final String REFUSAL = formatProblem(409, "failed_precondition");
 
+  private final List<String> idempotencyKeys = new CopyOnWriteArrayList<>();
   private final AtomicInteger listingCount = new AtomicInteger();
   private final AtomicInteger attemptCount = new AtomicInteger();
 
@@ -30,6 +32,7 @@ final class AttemptsInDoubtTest extends ScriptedServerTestBase {
     server.createContext(
         "/v1/run-batches",
         exchange -> {
+          idempotencyKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
           boolean isFirst = attemptCount.getAndIncrement() == 0;
           String problem = isFirst ? formatProblem(503, firstCode) : REFUSAL;
           if (isFirst && failsWholeBatch) {
@@ -45,6 +48,10 @@ final class AttemptsInDoubtTest extends ScriptedServerTestBase {
         .isEqualTo(isUnknown ? ExitCode.OUTCOME_UNKNOWN : ExitCode.FAILED);
     assertThat(summary.path("unknownCount").asInt()).isEqualTo(isUnknown ? 1 : 0);
     assertThat(summary.path("refusedCount").asInt()).isEqualTo(isUnknown ? 0 : 1);
+    assertThat(idempotencyKeys)
+        .hasSize(2)
+        .doesNotContainNull()
+        .containsOnly(idempotencyKeys.getFirst());
   }
 
   @ParameterizedTest

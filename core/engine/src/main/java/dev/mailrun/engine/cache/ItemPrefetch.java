@@ -58,10 +58,10 @@ public final class ItemPrefetch {
           Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits()));
     } catch (RecordingReader.ReservationRefusedException e) {
       values = Map.of();
-    } catch (IllegalStateException | IllegalArgumentException | IndexOutOfBoundsException e) {
+    } catch (RuntimeException e) {
       // The store is at another checkpoint than the record, so an item may be missing or belong to
-      // a later run with the same ID. The values so far are valid, and a real error recurs in the
-      // operation itself.
+      // a later run with the same ID. The values so far are valid, and a real error, such as
+      // corruption, recurs in the operation itself.
     }
   }
 

@@ -121,7 +121,7 @@ public final class EventList {
    * storedId}.
    */
   private long findSequence(String referenceId, String storedId) {
-    if (size() == 0) {
+    if (size() == 0 || storedId.isEmpty()) {
       return 0;
     }
     ByteString prefix = StoredEvent.newBuilder().setReferenceId(storedId).build().toByteString();

@@ -18,6 +18,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
@@ -33,6 +34,10 @@ final class TracedPartition {
 
   DigestStore store = new DigestStore();
   PartitionEngine engine;
+
+  /** Gets each command before it is applied. */
+  Consumer<Command> commandListener = command -> {};
+
   private final EngineFactory engineFactory;
   private final CRC32C checksum = new CRC32C();
   private ByteString metadata = ByteString.EMPTY;
@@ -97,6 +102,7 @@ final class TracedPartition {
   }
 
   CommandResult apply(Command command) {
+    commandListener.accept(command);
     Object effects = callPinned(command.getRunId(), handle -> engine.apply(handle, command));
     // Release 0.1.0 returns the result itself.
     var result =

@@ -30,7 +30,8 @@ final class DeadLetterRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.of(GET, "/v1/dead-letters", Permission.READ, this::listDeadLetters).withPaging(),
-        Route.of(POST, PATH + "/acknowledge", Permission.OPERATE, this::acknowledgeDeadLetter),
+        Route.of(POST, PATH + "/acknowledge", Permission.OPERATE, this::acknowledgeDeadLetter)
+            .withoutBody(),
         Route.of(POST, PATH + "/resend", Permission.OPERATE, this::resendDeadLetter));
   }
 

@@ -4,18 +4,22 @@ import static io.netty.handler.codec.http.HttpResponseStatus.ACCEPTED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.ByteStrings;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A command of an operator, which {@link RunActionRoutes} serves for one run and for a batch.
@@ -80,9 +84,26 @@ record RunAction(
     return path.equals("erase");
   }
 
-  Command createCommand(String runId, JsonBody body) {
+  /**
+   * Returns the token by which a run recognizes the attempts of one hold, release or reset. It is
+   * random unless the request has an {@code idempotencyKey}.
+   */
+  long createRequestToken(@Nullable String idempotencyKey) {
+    if (idempotencyKey == null) {
+      return ThreadLocalRandom.current().nextLong() | 1;
+    }
+    byte[] digest = ByteStrings.computeSha256(ByteString.copyFromUtf8(path + " " + idempotencyKey));
+    return ByteBuffer.wrap(digest).getLong() | 1;
+  }
+
+  Command createCommand(String runId, JsonBody body, long requestToken) {
     Command.Builder command = Command.newBuilder().setRunId(runId);
     builder.accept(command, body);
+    if (command.hasSetTimeoutHold()) {
+      command.getSetTimeoutHoldBuilder().setRequestToken(requestToken);
+    } else if (command.hasReset()) {
+      command.getResetBuilder().setRequestToken(requestToken);
+    }
     return command.build();
   }
 
@@ -117,7 +138,7 @@ record RunAction(
   }
 
   private static void setHold(Command.Builder command, boolean held) {
-    command.getSetTimeoutHoldBuilder().setHeld(held).setRequestToken(createRequestToken());
+    command.getSetTimeoutHoldBuilder().setHeld(held);
   }
 
   private static void setReset(Command.Builder command, JsonBody body) {
@@ -129,8 +150,7 @@ record RunAction(
             .setNewIdempotencyKeys(body.getBoolean("newIdempotencyKeys"))
             .setInstanceId(readInstanceId(body))
             .setClosedAt(body.getPositiveLong("closedAt"))
-            .setDryRun(body.getBoolean("dryRun"))
-            .setRequestToken(createRequestToken());
+            .setDryRun(body.getBoolean("dryRun"));
     int position = body.getInt("position", -1);
     if (position >= 0) {
       reset.setPosition(position);
@@ -155,9 +175,5 @@ record RunAction(
           "The field \"instanceId\" must be that of a run: 16 hexadecimal digits");
     }
     return text == null ? 0 : HexFormat.fromHexDigitsToLong(text);
-  }
-
-  private static long createRequestToken() {
-    return ThreadLocalRandom.current().nextLong() | 1;
   }
 }

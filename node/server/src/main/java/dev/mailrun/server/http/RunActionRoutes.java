@@ -50,11 +50,10 @@ final class RunActionRoutes {
   }
 
   private void applyToRun(RunAction action, Exchange exchange) {
-    JsonBody body =
-        action.fields().isEmpty()
-            ? JsonBody.parse(new byte[0], List.of())
-            : exchange.parseJsonBody(action.fields().toArray(String[]::new));
-    Command command = action.createCommand(exchange.getPathParameter("{runId}"), body);
+    JsonBody body = exchange.parseJsonBody(action.fields().toArray(String[]::new));
+    Command command =
+        action.createCommand(
+            exchange.getPathParameter("{runId}"), body, createRequestToken(action, exchange));
     runs.submit(
         exchange,
         addTokenName(command, exchange),
@@ -70,6 +69,7 @@ final class RunActionRoutes {
   /** Parses the whole body first, so a refusal of the request means that no run has changed. */
   private void applyToBatch(RunAction action, Exchange exchange) {
     List<String> fields = Stream.concat(Stream.of("runId"), action.fields().stream()).toList();
+    long requestToken = createRequestToken(action, exchange);
     List<Command> commands =
         exchange
             .parseJsonBody("runs")
@@ -77,7 +77,8 @@ final class RunActionRoutes {
             .stream()
             .map(
                 run ->
-                    action.createCommand(Utf8.checkName(run.requireString("runId"), "runId"), run))
+                    action.createCommand(
+                        Utf8.checkName(run.requireString("runId"), "runId"), run, requestToken))
             .toList();
     if (!exchange.tryReserveBytes(commands.size() * RUN_OVERHEAD_BYTES)) {
       throw Problem.fromResult(
@@ -97,6 +98,10 @@ final class RunActionRoutes {
                 }
               }));
     }
+  }
+
+  private static long createRequestToken(RunAction action, Exchange exchange) {
+    return action.createRequestToken(exchange.getRawHeader("Idempotency-Key"));
   }
 
   private static Command addTokenName(Command command, Exchange exchange) {

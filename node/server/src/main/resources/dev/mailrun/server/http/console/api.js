@@ -89,12 +89,12 @@ function throwNoAnswer(method = 'GET') {
   throw new RequestError(`The node did not answer.${doubt}`, 0);
 }
 
-export function postJson(segments, fields = {}) {
-  return sendJson('POST', segments, fields);
+export function postJson(segments, fields = {}, moreHeaders = {}) {
+  return sendJson('POST', segments, fields, moreHeaders);
 }
 
-export function sendJson(method, segments, fields) {
-  const headers = {'Content-Type': 'application/json'};
+export function sendJson(method, segments, fields, moreHeaders = {}) {
+  const headers = {'Content-Type': 'application/json', ...moreHeaders};
   return requestJson(segments, {method, headers, body: JSON.stringify(fields)});
 }
 

@@ -51,12 +51,14 @@ export async function visitRuns({listing, rate = Infinity, signal}, handlePage) 
  * so the action at `path` must be idempotent, or `createBody` must return preconditions.
  */
 export async function applyBatch({path, runs, createBody, signal}, handleResult) {
+  // A delayed attempt then cannot undo a later hold or release.
+  const headers = {'Idempotency-Key': crypto.getRandomValues(new Uint32Array(4)).join('-')};
   let remaining = runs;
   const runsInDoubt = new Set();
   for (let attempt = 1; remaining.length > 0; attempt++) {
     const body = {runs: remaining.map((run) => ({runId: run.runId, ...createBody(run)}))};
     const sendBatch = () =>
-      postJson(['v1', 'run-batches', ...path.split('/')], body).catch((error) => {
+      postJson(['v1', 'run-batches', ...path.split('/')], body, headers).catch((error) => {
         if (!error.isRefusal) {
           remaining.forEach((run) => runsInDoubt.add(run));
         } else if (remaining.some((run) => runsInDoubt.has(run))) {
