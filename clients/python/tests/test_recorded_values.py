@@ -9,7 +9,7 @@ from datetime import datetime
 from decimal import Decimal
 
 import pytest
-from conformance import send_request
+from conformance import send_request, wait_for_match
 from worker_support import (
     SIGNAL,
     TIMEOUT,
@@ -21,7 +21,7 @@ from worker_support import (
 )
 
 import mailrun
-from mailrun import ChildRequest, Client, EventKey, Loop, Step, Worker, WorkflowContext
+from mailrun import ChildRequest, Client, EventKey, Loop, Step, StepContext, Worker, WorkflowContext
 from mailrun._execution import Execution
 
 ROW = {"price": Decimal("57.50")}
@@ -69,9 +69,18 @@ def test_client_refuses_an_input_that_would_change(
     assert client.describe(run_id) is None
 
 
+async def run_coroutine(_: StepContext) -> None:
+    raise AssertionError
+
+
 @pytest.mark.parametrize(
     ("handler", "message"),
     [
+        (lambda context: context.step("a", None, run_coroutine), "must not be async"),
+        (lambda context: context.loop("a", int, 0, lambda state: 1), "must return Loop"),
+        (lambda context: context.loop("a", int, 0, lambda _: Loop.exit("1")), "state of loop"),
+        (lambda context: context.set_status_value({1}), "the status value"),
+        (lambda context: {1}, "the workflow result"),
         (lambda context: context.step("a", dict, lambda _: ROW), "Decimal decodes as"),
         (lambda context: context.send(context.run_id, EventKey("a", dict), ROW), "event 'a'"),
         (lambda c: c.start_child(ChildRequest("child", "w", Parcel(1)), None), "input of child"),
@@ -79,7 +88,7 @@ def test_client_refuses_an_input_that_would_change(
         (lambda context: [Parcel(1)], "field /0/grams"),
     ],
 )
-def test_value_that_would_change_parks(
+def test_unrecordable_value_parks(
     client: Client, start_run: Runner, handler: Handler, message: str
 ) -> None:
     def catch_errors(context: WorkflowContext) -> object:
@@ -202,3 +211,30 @@ def test_closed_mailbox_spans_several_frames(client: Client, run_id: str) -> Non
         list(executor.map(lambda _: client.send(run_id, SIGNAL, None), range(1001)))
     with worker:
         assert client.await_result(run_id, list, timeout=TIMEOUT) == list(range(1, 1002))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a history does not say whether release 0.4.0 has read the event",
+)
+def test_deploy_that_breaks_a_union_member_parks_the_replay(client: Client, run_id: str) -> None:
+    @dataclass
+    class PaidAsText:
+        id: str
+        cents: str
+
+    outcome_types = [Paid | Voided]
+
+    def read_outcome(context: WorkflowContext) -> str:
+        outcome = context.wait_for(EventKey("outcome", outcome_types[-1])).payload()
+        context.wait_for(SIGNAL)
+        return type(outcome).__name__
+
+    with start_uncached_run(client, run_id, read_outcome):
+        client.send(run_id, EventKey("outcome", Paid), Paid("p", 950))
+        await_state(client, run_id, waiting_for=["signal"])
+        outcome_types.append(PaidAsText | Voided)
+        client.send(run_id, SIGNAL, None)
+        wait_for_match(False, lambda: client.describe(run_id).status == "running")
+    assert client.describe(run_id).status == "parked"

@@ -19,7 +19,6 @@ from conformance import find_child_pids, read_process_status, send_request, wait
 from worker_support import (
     SIGNAL,
     TIMEOUT,
-    Handler,
     Runner,
     await_state,
     dispatching_workflow,
@@ -27,7 +26,7 @@ from worker_support import (
 )
 
 import mailrun
-from mailrun import Client, EventKey, Loop, StepContext, StepOptions, Worker, WorkflowContext
+from mailrun import Client, EventKey, StepContext, StepOptions, Worker, WorkflowContext
 
 
 @dataclass(frozen=True)
@@ -142,32 +141,6 @@ def test_failure_has_pythons_type_and_traceback(client: Client, start_run: Runne
         failure_message="*failed with ZeroDivisionError: division by zero*",
         document={"failure": {"stackTrace": "*test_worker.py*"}},
     )
-
-
-async def run_coroutine(_: StepContext) -> None:
-    raise AssertionError
-
-
-@pytest.mark.parametrize(
-    ("handler", "message"),
-    [
-        (lambda context: context.step("a", None, run_coroutine), "must not be async"),
-        (lambda context: context.loop("a", int, 0, lambda state: 1), "must return Loop"),
-        (lambda context: context.loop("a", int, 0, lambda _: Loop.exit("1")), "state of loop"),
-        (lambda context: context.set_status_value({1}), "the status value"),
-        (lambda context: {1}, "the workflow result"),
-    ],
-)
-def test_unrecordable_value_parks(
-    client: Client, start_run: Runner, handler: Handler, message: str
-) -> None:
-    def catch_errors(context: WorkflowContext) -> object:
-        try:
-            return handler(context)
-        except Exception:
-            return "caught"
-
-    await_state(client, start_run(catch_errors), status="parked", failure_message=f"*{message}*")
 
 
 def test_context_belongs_to_the_handler(client: Client, start_run: Runner) -> None:

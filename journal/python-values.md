@@ -1,0 +1,77 @@
+# Python's values and the Java SDK's cases
+
+## Problem
+
+The Python package was written after the Java SDK's bugs had been fixed, and repeated many of them: its check trusted `==`, skipped values between runs, and let
+`fromisoformat` round. `clients/value-cases.json` now holds the rules that both codecs share, and `SharedValueCasesTest` and `test_shared_values.py` run it.
+
+## Stricter rules and old histories
+
+A handler encodes and decodes again in each replay, so a stricter rule would park runs that 0.4.0 had recorded.
+
+| Option | Result |
+|---|---|
+| Strict everywhere | A history with an untyped `Decimal` in a loop's state or a send no longer replays |
+| A codec version in the history, as Java has | Not built. The sidecar's values bypass `CodecRecord`, and during an upgrade workers of both releases write to one generation |
+| A version marker at the first decoding of a union | Not built. It adds an entry to such runs, and workers of 0.4.0 would decline them during an upgrade |
+| After a failure of the new rules, ask whether the handler replays, and if so apply those of 0.4.0 | Chosen. It costs nothing unless a value fails. Java's check of transfers works alike |
+
+A new failure of `send` or `start_child` must park the run. If it raised, a handler could catch it and go on, and the replay, being lenient, would then send. Failures that
+0.4.0 raised are still raised, for the same reason in reverse.
+
+One run was recorded by the real 0.4.0 worker with a rounded input, a misread union, untyped `Decimal`s in a step, a send, a scope and a loop, a changed child input, a repeated key
+and an exception named `Cancelled`. The new worker completed it with the same values.
+
+**What stays open.** Two histories are equal: in one, 0.4.0 read a malformed `Paid` as `Voided`; in the other, the event was a valid `Paid`, and a deploy has since changed that class
+so that it no longer fits. The first must replay, so the second also gets `Voided`, and parks only if its calls then differ. The same holds for a field that a deploy changes from `str` to `datetime`, whose nanoseconds a replay drops.
+A `Literal` field in each member prevents the former. `test_deploy_that_breaks_a_union_member_parks_the_replay` is expected to fail.
+
+**Where the SDKs differ.** The first version of the shared cases expected both to refuse a `Decimal`, an enum or a time in an untyped field of a value for another run. Java sends those, and
+refuses them only in what a run records for itself. Python refuses both, and the cases are marked `recordedOnly`.
+
+## The Java SDK's cases in Python
+
+The files are in `bugs/`. "Once" marks a case that ran against a real node, but is not in the tests because it takes long or depends on time.
+
+| Java's case | Python at d1846202 | Test |
+|---|---|---|
+| handlers-01, new-generic-element-loses-fields: `equals` hides a lost field | **Failed** for an attribute that is no field, and for a subclass in an untyped value | `test_attribute_that_is_no_field_is_not_lost`, shared cases |
+| handlers-21: a value changes between runs | **Failed** | Shared cases |
+| new-unchecked-types-change-values, new-map-key-changes | **Failed** for `Decimal`, enum members and repeated keys. Integer keys held | Shared cases |
+| new-timestamp-loses-microseconds, new-date-pattern-ignores-offset | **Failed:** nanoseconds were dropped, a date became midnight, and its offset became a time | Shared cases |
+| A number that its type cannot hold | **Failed** for `1e-999` | Shared cases |
+| handlers-16: an old build reads an added null field | **Failed:** the run parked | Shared cases |
+| handlers-17, new-type-id-reaches-unrelated-field: members of a union | Held with a tag, **failed** without | `test_malformed_member_is_not_read_as_another` |
+| handlers-04, 08, 15: numbers as times, impossible days, the order of a map | Held | Shared cases |
+| handlers-06, new-lazy-hash-code-parks-run: caches | Held for a `cached_property`. A cache in a plain attribute is now refused, with that remedy | `test_attribute_that_is_no_field_is_not_lost` |
+| new-object-graph-comparison-never-ends | Held | `test_cyclic_value_is_refused` |
+| handlers-19: an exception's text throws | **Failed** beyond `__str__` | `test_exception_ends_its_step` |
+| handlers-18: a suspension passes a resource | Held | Conformance |
+| handlers-02, 14: a deploy versions a live loop, or removes a timeout | Held | Once |
+| k8, upgrade-13: a changed type, and a caught decoding error across a deploy | Held, except as above | Conformance |
+| new-retried-step-loses-dead-letter, new-parallel-error-drops-results | Held | `test_steps.py` |
+| k9: a thread's local value reaches another run | **Failed** | `test_thread_local_value_ends_with_its_execution` |
+| A step's own thread reads a payload | **Failed** | `test_threads_of_a_step_read_a_payload` |
+| workers-01: a step kills its process | Held. The run parked after 8 exits, and spared the next worker | Once |
+| workers-02, 05: closing during parallel steps, before an at-most-once step | Held | Once |
+| workers-12: `current_time` | Held without a pause | Once |
+| clients-05: a refusal settles a lost attempt | **Failed** | `test_refusal_does_not_hide_an_unknown_attempt` |
+| clients-10, new-unjoined-address-blocks-client: several addresses of a name | **Failed** if the first accepted connections | `test_next_address_of_a_host_is_tried` |
+| reports-04: the next URL | **Failed** after a proxy's 404 | `test_unusable_url_is_skipped` |
+| clients-16: a slow link | **Failed** | `test_timeout_applies_to_each_chunk_of_an_upload` |
+| clients-07, 09: a refused token or certificate | Held | `test_wrong_credentials` |
+| reports-06: a token file in UTF-16 | Held. An empty one was not named | `test_token_file_as_editors_save_it`, `test_empty_token_file_is_named` |
+
+Not run: the cases of the node's ports, of pipelining and of Java's annotations, which Python lacks; those of dispatch and connections (workers-03, 04, 06 to 11; handlers-03, 05, 12, 13), whose code is the
+sidecar's Java worker; and those of the test kit. Build IDs have entries of their own.
+
+## Threads
+
+Python cannot list a thread's local values, so each thread now executes one job, and starts its successor. Java dropped that design for its cost. A connection in a `threading.local` is opened again for each task.
+
+`measure_cost.py`'s load ran alternately on both releases, three times, on three cores of a busy machine. The figures include the stricter checks and the copies of the context, which were not measured separately.
+
+| CPU of the Python process | 0.4.0 | With these fixes |
+|---|---|---|
+| A step, in runs of 100 | 307 to 316 µs | 375 to 394 µs |
+| An event and its step, one task each | 822 to 1,033 µs | 1,300 to 1,400 µs |
