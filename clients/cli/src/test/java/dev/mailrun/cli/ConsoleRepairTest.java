@@ -173,6 +173,38 @@ final class ConsoleRepairTest extends SdkTestBase {
     assertThat(browser.executeScript("return query.get('closedBefore')")).isEqualTo("7000");
   }
 
+  @Test
+  void actionsUseOnlyTheFilterThatTheFormShows() throws Exception {
+    openPage("#/runs?label=note:a%0Ab&startedAfter=2027-01-11");
+    browser.waitForText(".footer", "No run matches");
+    assertThat(browser.executeScript("return document.querySelector('[name=startedAfter]').value"))
+        .isEqualTo("2027-01-11T00:00");
+
+    browser.typeText("[name=workflow]", "order");
+
+    assertThat(browser.readTexts(":is(.bulk, .count) button:enabled")).isEmpty();
+    browser.clickLabel("main", "Search");
+    browser.waitForText(".count button:enabled", "Count");
+    assertThat(browser.executeScript("return location.hash"))
+        .asString()
+        .contains("label=note%3Aa%0Ab", "workflow=order", "startedAfter=2027-01-11");
+  }
+
+  @Test
+  void nodeWithoutAReportToANewControllerIsNotNamedAtOnce() throws Exception {
+    openPage("#/keys");
+    browser.waitForText("h1", "Keys");
+
+    Object state =
+        browser.executeScript(
+            """
+            const url = new URL('health.js', document.querySelector('script[type=module]').src);
+            return import(url).then(({getNodeState}) =>
+              getNodeState({id: 99, state: 'active', reportAgeMs: 2 ** 31 - 1}));""");
+
+    assertThat(state).isEqualTo("active");
+  }
+
   /** A page is empty if the node has scanned its limit of runs without a match. */
   @Test
   void searchGoesOnThroughEmptyPages() throws Exception {

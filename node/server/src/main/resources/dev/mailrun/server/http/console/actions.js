@@ -89,6 +89,7 @@ export function createDeadLetterActions(runId, event, reload) {
   const resend = () => {
     // Empty until a target refuses because of an equal event. The choice is for that target alone.
     const duplicateChoice = createElement('div');
+    const spaceChoice = createElement('div');
     const offerDuplicate = (error) => {
       if (error.code === 'force_required') {
         duplicateChoice.replaceChildren(
@@ -104,8 +105,16 @@ export function createDeadLetterActions(runId, event, reload) {
         fields: [
           createInput('Target run ID', 'runId', {
             required: true,
-            oninput: () => duplicateChoice.replaceChildren(),
+            oninput: ({target: {value}}) => {
+              duplicateChoice.replaceChildren();
+              spaceChoice.replaceChildren(
+                value === value.trim()
+                  ? ''
+                  : createCheckbox('The ID begins or ends with a space', '', {required: true}),
+              );
+            },
           }),
+          spaceChoice,
           createInput('Workflow to start if that run does not exist', 'workflow'),
           event.cause !== 'unread' && createDeadLetterDetail(event),
           event.cause !== 'unread' &&
@@ -197,10 +206,7 @@ function openSendDialog(run, reload) {
       submitLabel: 'Send',
       submit: async (values) => {
         const {eventName, referenceId, contentType, payload} = values;
-        if (contentType === 'application/json') {
-          // An accepted event cannot be taken back, so a syntax error is reported first.
-          JSON.parse(payload);
-        }
+        checkPayload(contentType, payload);
         const headers = {
           'Idempotency-Key': encodeHeaderValue(referenceId),
           'Content-Type': contentType,
@@ -231,6 +237,20 @@ function openSendDialog(run, reload) {
     },
     reload,
   );
+}
+
+/** An accepted event cannot be taken back, so these errors are reported before the send. */
+function checkPayload(contentType, payload) {
+  if (!/^[ -~]+$/.test(contentType)) {
+    throw new Error('Nothing was sent. The content type must be printable ASCII.');
+  }
+  if (contentType === 'application/json') {
+    try {
+      JSON.parse(payload);
+    } catch (error) {
+      throw new Error(`Nothing was sent. The payload is not valid JSON: ${error.message}`);
+    }
+  }
 }
 
 function describeOutcome({outcome, sequence, conflict, conflictUnknown, detail}) {

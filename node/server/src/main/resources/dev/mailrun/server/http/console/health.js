@@ -5,9 +5,22 @@ const MAX_NAMED_NODES = 5;
 /** Nodes report to the controller every second. */
 const SILENCE_MS = 3000;
 
+/** The age of a node that has not reported to the present controller, which may be new. */
+const NO_REPORT_AGE_MS = 2 ** 31 - 1;
+
+/** When this page first saw each such node. */
+const noReportTimesByNodeId = new Map();
+
 /** The controller declares a node dead only after its timeout, or twice that after an election. */
-export function getNodeState({state, reportAgeMs}) {
-  return state !== 'dead' && reportAgeMs > SILENCE_MS ? 'silent' : state;
+export function getNodeState({id, state, reportAgeMs}) {
+  let silenceMs = reportAgeMs;
+  if (reportAgeMs === NO_REPORT_AGE_MS) {
+    noReportTimesByNodeId.set(id, noReportTimesByNodeId.get(id) ?? performance.now());
+    silenceMs = performance.now() - noReportTimesByNodeId.get(id);
+  } else {
+    noReportTimesByNodeId.delete(id);
+  }
+  return state !== 'dead' && silenceMs > SILENCE_MS ? 'silent' : state;
 }
 
 export function isServing({health}) {

@@ -6,7 +6,7 @@ import {createAlert, createButton, createElement, createName} from './dom.js';
 import {formatCount} from './format.js';
 
 export const RESET_EXPLANATION =
-  'A reset reopens a failed run at its failed step. Deploy the fix first, or the run fails again.';
+  'A reset reopens a failed run at its failed step. Deploy the fix first, or the run fails again. A cancelled or terminated run cannot be reset.';
 
 export const FORCE_ACKNOWLEDGEMENT =
   'I accept that effects, such as a shipment or a refund, may repeat. Force also overrides the risks that follow the first reason.';

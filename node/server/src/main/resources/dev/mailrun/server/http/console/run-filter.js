@@ -83,7 +83,9 @@ export function describeQuery(query) {
 export function createFilterForm(path, {parameters, reload}) {
   const onsubmit = (event) => {
     event.preventDefault();
-    const entries = [...new FormData(event.target)].filter(([, value]) => value !== '');
+    const entries = [...event.target.querySelectorAll('input, select')]
+      .map((control) => [control.name, readControl(control)])
+      .filter(([, value]) => value !== '');
     history.pushState(null, '', `${path}?${new URLSearchParams(entries)}`);
     reload();
   };
@@ -114,11 +116,19 @@ function createControl({name, options, isTime, placeholder = 'any'}, value) {
     return createElement(
       'select',
       {name},
-      ['', ...options].map((option) =>
+      [...new Set(['', ...options, value])].map((option) =>
         createElement('option', {value: option, selected: option === value}, option || 'any'),
       ),
     );
   }
-  const type = isTime ? {type: 'datetime-local', step: 1} : {placeholder};
-  return createElement('input', {name, ...type, value});
+  if (isTime) {
+    const text = value && new Date(`${value}Z`).toISOString().slice(0, -1);
+    return createElement('input', {name, type: 'datetime-local', step: 'any', value: text});
+  }
+  return createElement('input', {name, placeholder, value, originalValue: value});
+}
+
+/** An input drops line breaks, so one that was not edited yields its original value. */
+function readControl({value, originalValue}) {
+  return value === originalValue?.replace(/[\r\n]/g, '') ? originalValue : value;
 }

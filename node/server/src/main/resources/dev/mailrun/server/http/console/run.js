@@ -66,6 +66,7 @@ export async function createRunView(view) {
   return [
     createHeading([createName(run.runId), createBadge(run.status)], actions),
     run.noWorker && createAlert(['No worker hosts the workflow ', createName(run.workflow), '.']),
+    run.status === 'cancelled' && createElement('p.muted', {}, 'Only a failed run can be reset.'),
     run.status === 'parked' &&
       run.cancelRequested &&
       createAlert(`The cancellation is recorded. ${PARKED_CANCEL_EXPLANATION}`),

@@ -35,12 +35,25 @@ export async function createRunListView(view) {
     {segments: ['v1', 'runs'], query, field: 'runs', columns: COLUMNS, emptyMessage: 'No run matches.'},
     view,
   );
+  const counter = createCounter(query, view.signal);
+  const bulkActions = createBulkActions(query, view.reload);
+  const form = createFilterForm('#/runs', view);
+  // These buttons use the filter of the last search, which an edited form no longer shows.
+  form.addEventListener('input', () => {
+    for (const button of [counter, bulkActions || []].flat().flatMap(findButtons)) {
+      Object.assign(button, {disabled: true, title: 'Search first, to apply the changed filter'});
+    }
+  });
   return [
-    createHeading('Runs', createCounter(query, view.signal)),
-    createFilterForm('#/runs', view),
-    createBulkActions(query, view.reload),
+    createHeading('Runs', counter),
+    form,
+    bulkActions,
     table,
   ];
+}
+
+function findButtons(element) {
+  return [...element.querySelectorAll('button')];
 }
 
 /** Counts only on request, and until the user leaves the view, because it can take long. */
