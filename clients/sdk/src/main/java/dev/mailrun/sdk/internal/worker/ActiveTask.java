@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * QUEUED          -> COMMITTING       an announced step finds no handler, and is withdrawn
  * EXECUTING       -> COMMITTING       the handler has commands
  * EXECUTING       -> READING_HISTORY  the handler needs a page of its history
- * EXECUTING       -> QUEUED           the handler was not allowed to start a step
+ * EXECUTING       -> QUEUED           the handler was not allowed to start a step, or found no thread
  * COMMITTING      -> QUEUED           the last command is applied, and the task continues
  * READING_HISTORY -> QUEUED           the page has arrived
  * AWAITING_LEASE  -> QUEUED           a node has confirmed the assignment
@@ -112,6 +112,9 @@ final class ActiveTask implements TaskOwner {
 
   /** The pacer that counts the last step until the task's next commands. */
   private @Nullable StepPacer runningPacer;
+
+  /** The result of {@link StepPacer#beginMeasurement} of {@link #runningPacer}. */
+  private long stepStartCpuNanos = -1;
 
   ActiveTask(
       Host host,
@@ -380,6 +383,7 @@ final class ActiveTask implements TaskOwner {
     withdrawal = List.of();
     runningPacer = admittingPacer;
     admittingPacer = null;
+    stepStartCpuNanos = runningPacer == null ? -1 : runningPacer.beginMeasurement();
   }
 
   @Override
@@ -390,6 +394,9 @@ final class ActiveTask implements TaskOwner {
   @Override
   public void onDecision(Decision decision) {
     workflow.recordResults(decision.commands());
+    if (runningPacer != null && stepStartCpuNanos >= 0) {
+      runningPacer.endMeasurement(stepStartCpuNanos);
+    }
     // An admitted task may have to read its history, or await a lease, before it reaches the step.
     if (decision.announcesStep()) {
       finishRunningStep(decision.commands());

@@ -1,5 +1,7 @@
 package dev.mailrun.sdk.internal.worker;
 
+import java.util.Set;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -34,7 +36,7 @@ final class HandlerScheduler {
   private static final int MAX_FREE_TASK_COUNT = 1 << 16;
 
   /** After this time in a queue, a task is better off on another worker. */
-  private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   private final int maxRunningCount;
   private final int maxRunningCountPerWorkflow;
@@ -43,6 +45,9 @@ final class HandlerScheduler {
   private final Map<HostedWorkflow, Integer> runningCountByWorkflow = new HashMap<>();
   private final Map<HostedWorkflow, Integer> taskCountByWorkflow = new LinkedHashMap<>();
   private final Map<HostedWorkflow, Long> reservedBytesByWorkflow = new HashMap<>();
+
+  /** As of the last tick. Their limits also hold once they have given all their tasks back. */
+  private final Set<HostedWorkflow> cpuLimitedWorkflows = new LinkedHashSet<>();
 
   /** Maps each task to the time at which it was queued. */
   private final SequencedMap<ActiveTask, Long> ready = new LinkedHashMap<>();
@@ -114,7 +119,7 @@ final class HandlerScheduler {
   Map<String, Integer> computeWorkflowLimits(int creditCount) {
     Map<String, Integer> limits = new LinkedHashMap<>();
     int freeCount = countFreeTasks();
-    for (HostedWorkflow workflow : taskCountByWorkflow.keySet()) {
+    for (HostedWorkflow workflow : listLimitableWorkflows()) {
       int count = countAcceptableTasks(workflow, freeCount);
       if (count < creditCount) {
         limits.put(workflow.definition.name(), count);
@@ -123,12 +128,50 @@ final class HandlerScheduler {
     return limits;
   }
 
+  private Set<HostedWorkflow> listLimitableWorkflows() {
+    if (cpuLimitedWorkflows.isEmpty()) {
+      return taskCountByWorkflow.keySet();
+    }
+    Set<HostedWorkflow> workflows = new LinkedHashSet<>(taskCountByWorkflow.keySet());
+    workflows.addAll(cpuLimitedWorkflows);
+    return workflows;
+  }
+
   private int countAcceptableTasks(HostedWorkflow workflow, int freeCount) {
     Map<ActiveTask, Long> queued = awaitingMemory.get(workflow);
     return countAcceptableTasks(
         runningCountByWorkflow.getOrDefault(workflow, 0) + (queued == null ? 0 : queued.size()),
         taskCountByWorkflow.getOrDefault(workflow, 0),
-        freeCount);
+        Math.min(freeCount, countStartableTasks(workflow)));
+  }
+
+  /** Returns whether the processors, and not the handlers, limit the tasks of {@code workflow}. */
+  boolean isLimitedByCpu(HostedWorkflow workflow) {
+    return countStartableTasks(workflow) < maxRunningCount;
+  }
+
+  /** Returns how many more tasks of {@code workflow} the processors can start in time. */
+  private int countStartableTasks(HostedWorkflow workflow) {
+    int count = workflow.handlerExecutor.countAcceptableTasks();
+    for (Map.Entry<StepPacer, SequencedMap<ActiveTask, Long>> paced : awaitingPacer.entrySet()) {
+      SequencedMap<ActiveTask, Long> tasks = paced.getValue();
+      if (!tasks.isEmpty() && tasks.firstEntry().getKey().workflow == workflow) {
+        count = Math.clamp((long) paced.getKey().getMaxWaitingCount() - tasks.size(), 0, count);
+      }
+    }
+    return count;
+  }
+
+  /** Frees the handlers that have waited too long for a thread, and returns their tasks. */
+  List<ActiveTask> withdrawOverdueHandlers(long nowNanos) {
+    List<ActiveTask> tasks = new ArrayList<>();
+    cpuLimitedWorkflows.addAll(taskCountByWorkflow.keySet());
+    for (HostedWorkflow workflow : cpuLimitedWorkflows) {
+      tasks.addAll(workflow.handlerExecutor.withdrawOverdueTasks(nowNanos));
+    }
+    cpuLimitedWorkflows.removeIf(workflow -> !isLimitedByCpu(workflow));
+    tasks.forEach(task -> addRunningCount(task.workflow, -1));
+    return tasks;
   }
 
   /** Applies a workflow's share both to handlers and to all tasks, which include paced ones. */

@@ -1,12 +1,14 @@
 package dev.mailrun.sdk.internal.worker;
 
+import java.util.Iterator;
+import java.util.function.Predicate;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Queues are served in turn. A job that blocks never delays another, but only a few jobs of each
  * queue compute at once: more would finish no sooner, and would take the processors from the other
- * queues and from the event loop.
+ * queues and from the event loop. {@link StarvationGuard} handles jobs that block and then compute.
  *
  * <p>At most one thread, the searcher, is being woken at a time, and it wakes the next if jobs
  * remain. So a batch of short jobs is finished by the threads that are running already.
@@ -35,11 +37,10 @@ public final class HandlerThreadPool {
   /** Further threads are virtual. */
   private static final int MAX_PLATFORM_THREADS = 4_096;
 
-  private static final int MAX_COMPUTING_JOBS = 4 * Runtime.getRuntime().availableProcessors();
+  static final int MAX_COMPUTING_JOBS = 4 * Runtime.getRuntime().availableProcessors();
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
-  private static final boolean CAN_DETECT_NATIVE_CALLS =
-      ModuleLayer.boot().findModule("java.management").isPresent();
+  private static final StarvationGuard GUARD = StarvationGuard.INSTANCE;
 
   private final String threadName;
   private final @Nullable ClassLoader contextLoader;
@@ -80,22 +81,19 @@ public final class HandlerThreadPool {
     return searcher;
   }
 
-  /** A thread that waits for a socket or a file is runnable, but in a native call. */
-  private static boolean mayBeInNativeCall(Thread thread) {
-    if (!CAN_DETECT_NATIVE_CALLS) {
-      return true;
-    }
-    ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId());
-    return info == null || info.isInNative();
+  /** Returns whether long computations fill {@code queue}, if that is a queue of a pool. */
+  static boolean isStalled(Executor queue) {
+    return queue instanceof JobQueue jobs && jobs.isStalled();
   }
 
   private final class JobQueue implements Executor {
     final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
 
     /** The threads that have not been seen to block since they took a job of this queue. */
-    final Set<Thread> computingThreads = new HashSet<>();
+    final Set<Thread> computingThreads = new LinkedHashSet<>();
 
-    private long lastNativeCheckNanos = System.nanoTime();
+    private long lastFullCheckNanos = System.nanoTime();
+    private volatile long lastStartNanos = System.nanoTime();
 
     @Override
     public void execute(Runnable job) {
@@ -115,29 +113,79 @@ public final class HandlerThreadPool {
       }
     }
 
-    boolean canStartJob() {
-      if (computingThreads.size() >= MAX_COMPUTING_JOBS) {
-        computingThreads.removeIf(thread -> thread.getState() != Thread.State.RUNNABLE);
+    boolean isStalled() {
+      if (2 * (System.nanoTime() - lastStartNanos) <= HandlerScheduler.QUEUE_TIMEOUT_NANOS) {
+        return false;
       }
+      lock.lock();
+      try {
+        return !canStartJob();
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    boolean canStartJob() {
+      removeBlockedThreads(ThreadStates::mayBeComputing);
       if (computingThreads.size() >= MAX_COMPUTING_JOBS
-          && System.nanoTime() - lastNativeCheckNanos >= POLL_INTERVAL_NANOS) {
-        computingThreads.removeIf(HandlerThreadPool::mayBeInNativeCall);
-        lastNativeCheckNanos = System.nanoTime();
+          && System.nanoTime() - lastFullCheckNanos >= POLL_INTERVAL_NANOS) {
+        removeBlockedThreads(ThreadStates::isComputing);
+        lastFullCheckNanos = System.nanoTime();
       }
       return computingThreads.size() < MAX_COMPUTING_JOBS;
     }
+
+    /** Stops as soon as it is certain that the queue is at its limit. */
+    private void removeBlockedThreads(Predicate<Thread> isComputing) {
+      if (computingThreads.size() < MAX_COMPUTING_JOBS) {
+        return;
+      }
+      int computingCount = 0;
+      for (Iterator<Thread> threads = computingThreads.iterator();
+          computingCount < MAX_COMPUTING_JOBS && threads.hasNext(); ) {
+        if (isComputing.test(threads.next())) {
+          computingCount++;
+        } else {
+          threads.remove();
+        }
+      }
+    }
   }
 
-  private final class PoolThread implements Runnable {
+  private final class PoolThread extends StarvationGuard.GuardedThread implements Runnable {
     private final AtomicBoolean woken = new AtomicBoolean();
     private volatile @Nullable Thread thread;
-    private @Nullable JobQueue lastQueue;
+    private volatile @Nullable JobQueue lastQueue;
+
+    @Override
+    boolean hasJob() {
+      return lastQueue != null;
+    }
+
+    @Override
+    void markComputing() {
+      lock.lock();
+      try {
+        JobQueue queue = lastQueue;
+        if (queue != null) {
+          queue.computingThreads.add(requireNonNull(thread));
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
 
     void wake() {
       if (thread != null) {
         woken.set(true);
         LockSupport.unpark(thread);
-      } else if (!startPlatformThread()) {
+      } else {
+        GUARD.runAtNormalPriority(this::startThread);
+      }
+    }
+
+    private void startThread() {
+      if (!startPlatformThread()) {
         Thread.ofVirtual().name(threadName).inheritInheritableThreadLocals(false).start(this);
       }
     }
@@ -164,10 +212,12 @@ public final class HandlerThreadPool {
       Thread current = Thread.currentThread();
       thread = current;
       try {
+        GUARD.addCurrentThread(this);
         while (runNextJob()) {
           Thread.interrupted();
         }
       } finally {
+        GUARD.removeCurrentThread();
         if (!current.isVirtual()) {
           platformThreadCount.decrementAndGet();
         }
@@ -207,7 +257,7 @@ public final class HandlerThreadPool {
       Thread.currentThread().setContextClassLoader(contextLoader);
       job.run();
       // A thread that ends here is no searcher, and canStartJob removes it from computingThreads.
-      return ThreadLocalCleaner.removeValues();
+      return !hasLowPriority() && ThreadLocalCleaner.removeValues();
     }
 
     private void awaitWakeUp(long timeoutNanos) {
@@ -219,8 +269,9 @@ public final class HandlerThreadPool {
     }
 
     private @Nullable Runnable takeJob() {
-      if (lastQueue != null) {
-        lastQueue.computingThreads.remove(Thread.currentThread());
+      JobQueue previousQueue = lastQueue;
+      if (previousQueue != null) {
+        previousQueue.computingThreads.remove(Thread.currentThread());
         lastQueue = null;
       }
       for (int remaining = queuesWithJobs.size(); remaining > 0; remaining--) {
@@ -231,6 +282,7 @@ public final class HandlerThreadPool {
         }
         if (job != null) {
           queue.computingThreads.add(Thread.currentThread());
+          queue.lastStartNanos = System.nanoTime();
           lastQueue = queue;
           return job;
         }

@@ -15,15 +15,18 @@ final class HostedWorkflow {
 
   final WorkflowDefinition<?> definition;
   final HandlerEnvironment environment;
-  final Executor handlerExecutor;
+  final HandlerStarts handlerExecutor;
+  private final Executor stepExecutor;
   private final ResultSize decisionSize = new ResultSize();
   private final Map<String, StepPacer> pacersByStepName = new ConcurrentHashMap<>();
 
   HostedWorkflow(
       WorkflowDefinition<?> definition, HandlerEnvironment environment, Executor handlerExecutor) {
     this.definition = definition;
-    this.environment = environment;
-    this.handlerExecutor = handlerExecutor;
+    this.stepExecutor = environment.executor();
+    this.environment =
+        environment.withExecutor(attempt -> stepExecutor.execute(StepPacer.meterAttempt(attempt)));
+    this.handlerExecutor = new HandlerStarts(handlerExecutor);
   }
 
   /** Returns the expected size of a decision, or 0 while that is small. */
@@ -38,7 +41,7 @@ final class HostedWorkflow {
         ? pacer
         : pacersByStepName.computeIfAbsent(
             pacersByStepName.size() < MAX_STEP_NAMES ? step.name() : "",
-            name -> new StepPacer(step, maxBytes));
+            name -> new StepPacer(step, maxBytes, () -> HandlerThreadPool.isStalled(stepExecutor)));
   }
 
   /** Counts the commands of one decision. Any thread may call it. */

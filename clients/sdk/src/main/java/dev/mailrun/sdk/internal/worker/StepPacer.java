@@ -1,5 +1,7 @@
 package dev.mailrun.sdk.internal.worker;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.protocol.Command;
@@ -11,31 +13,56 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Paces the steps with one name, whose results need memory that cannot be refused once they run.
+ * Paces the steps with one name, which need memory for their results, and CPU after they have
+ * blocked. Neither can be refused once they run.
  *
- * <p>Steps start freely while their expected results fit in {@code maxBytes}. Beyond that, results
- * of {@code maxBytes} start each second, so steps of similar duration also end at that rate. Until
- * the first result, the largest is expected. A parallel group counts as its first step.
+ * <p>Steps start freely while their expected results fit in {@code maxBytes}, and their expected
+ * CPU time in one second of all cores. Beyond that, as many start each second as fit, so steps of
+ * similar duration also end at that rate. Until the first result, the largest is expected, and no
+ * CPU time. A parallel group counts as its first step.
  */
 final class StepPacer {
   private static final long PERIOD_NANOS = SECONDS.toNanos(1);
 
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** The pool bounds longer computations, and they must not dominate the average. */
+  private static final long MAX_CPU_SAMPLE_NANOS =
+      PERIOD_NANOS * CORE_COUNT / HandlerThreadPool.MAX_COMPUTING_JOBS;
+
+  private static final int CPU_DECAY_DIVISOR = 32;
+
+  /** The pacer that measures the step in progress on a handler's thread. */
+  private static final ThreadLocal<StepPacer> MEASURING_PACER = new ThreadLocal<>();
+
   private final long maxBytes;
+  private final BooleanSupplier isExecutorStalled;
+
+  /** Decaying averages of the CPU time on the handler's thread, and on that of an attempt. */
+  private final AtomicLong handlerCpuNanos = new AtomicLong();
+
+  private final AtomicLong attemptCpuNanos = new AtomicLong();
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ResultSize resultSize = new ResultSize();
   private volatile boolean isSizeKnown;
   private long lastPacedStartNanos = Long.MIN_VALUE;
 
-  StepPacer(Step<?> step, long maxBytes) {
+  /** {@code isStepPoolStalled} tells whether a step with a timeout would find no thread. */
+  StepPacer(Step<?> step, long maxBytes, BooleanSupplier isStepPoolStalled) {
     this.maxBytes = maxBytes;
+    this.isExecutorStalled =
+        step.options().attemptTimeout() == null ? () -> false : isStepPoolStalled;
     this.isSizeKnown =
         step.resultType().getType() instanceof Class<?> type
             && MethodType.methodType(type).unwrap().returnType().isPrimitive();
   }
 
-  /** Counts a step as running, if its result fits. Any thread may call it. */
+  /** Counts a step as running, if its result and its CPU time fit. Any thread may call it. */
   boolean tryStart() {
-    if (runningCount.getAndIncrement() * getExpectedBytes() < maxBytes) {
+    int count = runningCount.getAndIncrement();
+    if (count * getExpectedBytes() < maxBytes
+        && count * getCpuIntervalNanos() < PERIOD_NANOS
+        && !isExecutorStalled.getAsBoolean()) {
       return true;
     }
     runningCount.decrementAndGet();
@@ -47,7 +74,10 @@ final class StepPacer {
     if (tryStart()) {
       return true;
     }
-    long intervalNanos = PERIOD_NANOS * getExpectedBytes() / maxBytes;
+    if (isExecutorStalled.getAsBoolean()) {
+      return false;
+    }
+    long intervalNanos = Math.max(getMemoryIntervalNanos(), getCpuIntervalNanos());
     if (lastPacedStartNanos < nowNanos - intervalNanos - PERIOD_NANOS) {
       lastPacedStartNanos = nowNanos;
     }
@@ -75,6 +105,65 @@ final class StepPacer {
       isSizeKnown = true;
     }
     runningCount.decrementAndGet();
+  }
+
+  /** Returns how many tasks may wait: those that the CPU admits in half of the queue timeout. */
+  int getMaxWaitingCount() {
+    long intervalNanos = getCpuIntervalNanos();
+    return intervalNanos <= getMemoryIntervalNanos()
+        ? Integer.MAX_VALUE
+        : (int) (HandlerScheduler.QUEUE_TIMEOUT_NANOS / 2 / intervalNanos);
+  }
+
+  /**
+   * Returns the argument for {@link #endMeasurement}, or -1. A step is measured only among more
+   * running ones than may compute at once, so that quick steps make no system call.
+   */
+  long beginMeasurement() {
+    if (runningCount.get() <= HandlerThreadPool.MAX_COMPUTING_JOBS
+        || !StarvationGuard.INSTANCE.isPoolThread()) {
+      return -1;
+    }
+    MEASURING_PACER.set(this);
+    return ThreadStates.getCurrentCpuNanos();
+  }
+
+  /** Does nothing unless the caller's thread has begun a measurement. */
+  void endMeasurement(long startCpuNanos) {
+    if (MEASURING_PACER.get() == this) {
+      MEASURING_PACER.remove();
+      recordCpuNanos(ThreadStates.getCurrentCpuNanos() - startCpuNanos);
+    }
+  }
+
+  void recordCpuNanos(long cpuNanos) {
+    addSample(handlerCpuNanos, cpuNanos);
+  }
+
+  /** Includes an attempt that executes on another thread in the caller's measurement, if any. */
+  static Runnable meterAttempt(Runnable attempt) {
+    StepPacer pacer = MEASURING_PACER.get();
+    if (pacer == null) {
+      return attempt;
+    }
+    return () -> {
+      long startCpuNanos = ThreadStates.getCurrentCpuNanos();
+      attempt.run();
+      addSample(pacer.attemptCpuNanos, ThreadStates.getCurrentCpuNanos() - startCpuNanos);
+    };
+  }
+
+  private static void addSample(AtomicLong average, long cpuNanos) {
+    long sampleNanos = Math.min(cpuNanos, MAX_CPU_SAMPLE_NANOS);
+    average.updateAndGet(nanos -> nanos + (sampleNanos - nanos) / CPU_DECAY_DIVISOR);
+  }
+
+  private long getCpuIntervalNanos() {
+    return Math.max(handlerCpuNanos.get(), attemptCpuNanos.get()) / CORE_COUNT;
+  }
+
+  private long getMemoryIntervalNanos() {
+    return PERIOD_NANOS * getExpectedBytes() / maxBytes;
   }
 
   private long getExpectedBytes() {

@@ -156,6 +156,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   void onTick() {
     reclaimer.onTick();
+    scheduler.withdrawOverdueHandlers(loop.getNanoTime()).forEach(this::releaseUnstarted);
     scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
     scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
     for (ActiveTask task : unfinishedTasks) {
@@ -170,6 +171,14 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         turns.requestTurn();
       }
     }
+  }
+
+  private void releaseUnstarted(ActiveTask task) {
+    task.handler.acceptDecision(new Decision(List.of(), 0, false), commitIds);
+    if (task.getState() == State.EXECUTING) {
+      task.transitionTo(State.QUEUED);
+    }
+    release(task);
   }
 
   /** Records that the step has not started, so that the task can be released like any other. */
@@ -247,7 +256,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     scheduler.onTaskAdded(task);
     scheduler.enqueue(task, loop.getNanoTime());
     reclaimer.onTaskAdded(task);
-    if (session.isLowOnCredits()) {
+    if (session.isLowOnCredits() || scheduler.isLimitedByCpu(workflow)) {
       turns.requestTurn();
     }
   }
@@ -298,7 +307,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         scheduler.onHandlerStarting(task, nowNanos);
         task.setMustYieldHandler(
             task.hasUsedTimeSlice(nowNanos) && scheduler.countAcceptableTasks(task.workflow) == 0);
-        task.handler.start(task);
+        task.workflow.handlerExecutor.startHandler(task, nowNanos);
       } else {
         awaitLease(task);
       }

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.worker;
 
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -441,6 +442,28 @@ class CreditTest {
     assertThat(executions).hasSize(1);
   }
 
+  @Test
+  void tasksThatFindNoThreadGoBackAndNoneFollowUntilOneIsFree() {
+    List<Runnable> jobs = new ArrayList<>();
+    var startCount = new AtomicInteger();
+    Workflow<Integer, ?> handler = (context, input) -> startCount.incrementAndGet();
+    startWorker(
+        new HandlerEnvironment(jobs::add, true, loop::getNanoTime, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    FakeNode node = nodes.getFirst();
+
+    deliverTasks(WORKFLOW, 20);
+    loop.advance(MILLISECONDS.toNanos(1_000));
+    assertThat(node.idleReleaseCount).isEqualTo(20);
+    assertThat(node.workflowLimits).containsEntry(WORKFLOW, 0);
+
+    jobs.forEach(Runnable::run);
+    loop.advance(MILLISECONDS.toNanos(500));
+    assertThat(startCount).hasValue(0);
+    assertThat(node.workflowLimits).containsEntry(WORKFLOW, 1);
+  }
+
   /** Each task has its own partition, so that its token is unique. */
   private void deliverTasks(String workflow, int count) {
     var frame = NodeFrame.newBuilder();
@@ -486,6 +509,7 @@ class CreditTest {
     int reportedTaskCount;
     int completedTaskCount;
     int idleReleaseCount;
+    Map<String, Integer> workflowLimits = Map.of();
     long dispatchDelayNanos;
     boolean endsTasks;
     boolean continuesAfterSteps;
@@ -513,6 +537,9 @@ class CreditTest {
     @Override
     public void send(MessageLite frame) {
       credits += ((ClientFrame) frame).getCredits();
+      if (((ClientFrame) frame).hasWorkflowLimits()) {
+        workflowLimits = ((ClientFrame) frame).getWorkflowLimits().getTaskCountsMap();
+      }
       idleReleaseCount += ((ClientFrame) frame).getIdleReleasedTasksCount();
       var answer = NodeFrame.newBuilder().setAcknowledgedNanos(loop.getNanoTime());
       if (endsTasks) {

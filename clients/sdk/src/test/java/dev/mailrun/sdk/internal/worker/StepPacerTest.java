@@ -1,0 +1,47 @@
+package dev.mailrun.sdk.internal.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.sdk.workflow.Step;
+import dev.mailrun.sdk.workflow.StepOptions;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+final class StepPacerTest {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final Step<Integer> STEP = Step.of("render", Integer.class, step -> 0);
+
+  @Test
+  void stepsThatComputeStartNoFasterThanTheCoresFinishThem() {
+    var pacer = new StepPacer(STEP, 1 << 20, () -> false);
+    for (int sample = 0; sample < 500; sample++) {
+      pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
+    }
+
+    int startCount = 0;
+    for (int millis = 0; millis < 9_000; millis++) {
+      while (startCount < 1_000 * CORE_COUNT && pacer.tryStartAt(MILLISECONDS.toNanos(millis))) {
+        startCount++;
+      }
+    }
+
+    // The work of one second starts at once.
+    assertThat(startCount).isBetween(490 * CORE_COUNT, 510 * CORE_COUNT);
+    assertThat(pacer.getMaxWaitingCount()).isBetween(12 * CORE_COUNT, 13 * CORE_COUNT);
+  }
+
+  @Test
+  void stepWithATimeoutWaitsOutsideAStalledPool() {
+    var isStalled = new AtomicBoolean(true);
+    var options = StepOptions.DEFAULT.withAttemptTimeout(Duration.ofSeconds(1));
+    var pacer =
+        new StepPacer(STEP.withOptions(options), 1 << 20, isStalled::get);
+
+    assertThat(pacer.tryStartAt(0)).isFalse();
+    assertThat(new StepPacer(STEP, 1 << 20, isStalled::get).tryStart()).isTrue();
+    isStalled.set(false);
+    assertThat(pacer.tryStartAt(0)).isTrue();
+  }
+}
