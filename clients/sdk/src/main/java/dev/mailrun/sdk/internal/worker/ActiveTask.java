@@ -383,6 +383,7 @@ final class ActiveTask implements TaskOwner {
     withdrawal = List.of();
     runningPacer = admittingPacer;
     admittingPacer = null;
+    StepThread.beginStep();
     stepStartCpuNanos = runningPacer == null ? -1 : runningPacer.beginMeasurement();
   }
 
@@ -393,6 +394,7 @@ final class ActiveTask implements TaskOwner {
 
   @Override
   public void onDecision(Decision decision) {
+    StepThread.endStep();
     workflow.recordResults(decision.commands());
     if (runningPacer != null && stepStartCpuNanos >= 0) {
       runningPacer.endMeasurement(stepStartCpuNanos);

@@ -1,12 +1,11 @@
 package dev.mailrun.sdk.internal.worker;
 
-import java.util.Set;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.sdk.internal.replay.Decision;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,22 +1,21 @@
 package dev.mailrun.sdk.internal.worker;
 
-import java.util.Iterator;
-import java.util.function.Predicate;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadInfo;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Queues are served in turn. A job that blocks never delays another, but only a few jobs of each
  * queue compute at once: more would finish no sooner, and would take the processors from the other
- * queues and from the event loop. {@link StarvationGuard} handles jobs that block and then compute.
+ * queues and from the event loop. A job that has blocked counts again when it is found computing,
+ * and {@link StepThread} protects the event loop from many that wake up together.
  *
  * <p>At most one thread, the searcher, is being woken at a time, and it wakes the next if jobs
  * remain. So a batch of short jobs is finished by the threads that are running already.
@@ -40,11 +40,15 @@ public final class HandlerThreadPool {
   static final int MAX_COMPUTING_JOBS = 4 * Runtime.getRuntime().availableProcessors();
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
-  private static final StarvationGuard GUARD = StarvationGuard.INSTANCE;
+
+  private record SubmittedJob(JobQueue queue, Runnable job) {}
 
   private final String threadName;
   private final @Nullable ClassLoader contextLoader;
   private final AtomicInteger platformThreadCount = new AtomicInteger();
+
+  /** The event loop must not wait for {@link #lock}, whose holder may have a low priority. */
+  private final Queue<SubmittedJob> submittedJobs = new ConcurrentLinkedQueue<>();
 
   /** Guards all of the following fields, and those of the queues. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -72,6 +76,27 @@ public final class HandlerThreadPool {
     return new JobQueue();
   }
 
+  /** Whoever adds a submitted job or releases the lock calls it, so that no job is left behind. */
+  private void enqueueSubmittedJobs() {
+    while (!submittedJobs.isEmpty() && lock.tryLock()) {
+      PoolThread appointed;
+      try {
+        for (var next = submittedJobs.poll(); next != null; next = submittedJobs.poll()) {
+          if (next.queue.jobs.isEmpty()) {
+            queuesWithJobs.add(next.queue);
+          }
+          next.queue.jobs.add(next.job);
+        }
+        appointed = appointSearcher();
+      } finally {
+        lock.unlock();
+      }
+      if (appointed != null) {
+        appointed.wake();
+      }
+    }
+  }
+
   /** Returns the thread that the caller must wake after unlocking, or null. */
   private @Nullable PoolThread appointSearcher() {
     if (searcher != null || queuesWithJobs.isEmpty()) {
@@ -92,36 +117,48 @@ public final class HandlerThreadPool {
     /** The threads that have not been seen to block since they took a job of this queue. */
     final Set<Thread> computingThreads = new LinkedHashSet<>();
 
+    /** The other threads with a job of this queue. */
+    final SequencedSet<Thread> blockedThreads = new LinkedHashSet<>();
+
     private long lastFullCheckNanos = System.nanoTime();
     private volatile long lastStartNanos = System.nanoTime();
 
     @Override
     public void execute(Runnable job) {
-      PoolThread appointed;
-      lock.lock();
-      try {
-        if (jobs.isEmpty()) {
-          queuesWithJobs.add(this);
-        }
-        jobs.add(job);
-        appointed = appointSearcher();
-      } finally {
-        lock.unlock();
-      }
-      if (appointed != null) {
-        appointed.wake();
-      }
+      submittedJobs.add(new SubmittedJob(this, job));
+      enqueueSubmittedJobs();
     }
 
     boolean isStalled() {
-      if (2 * (System.nanoTime() - lastStartNanos) <= HandlerScheduler.QUEUE_TIMEOUT_NANOS) {
+      if (2 * (System.nanoTime() - lastStartNanos) <= HandlerScheduler.QUEUE_TIMEOUT_NANOS
+          || !lock.tryLock()) {
         return false;
       }
-      lock.lock();
       try {
         return !canStartJob();
       } finally {
         lock.unlock();
+        enqueueSubmittedJobs();
+      }
+    }
+
+    /** Also examines one blocked thread, so that jobs start slower the more of those compute. */
+    void onJobStart() {
+      lastStartNanos = System.nanoTime();
+      computingThreads.add(Thread.currentThread());
+      if (!blockedThreads.isEmpty()) {
+        Thread examined = blockedThreads.removeFirst();
+        if (ThreadStates.mayBeComputing(examined) && ThreadStates.isComputing(examined)) {
+          computingThreads.add(examined);
+        } else if (examined.isAlive()) {
+          blockedThreads.add(examined);
+        }
+      }
+    }
+
+    void onJobEnd() {
+      if (!computingThreads.remove(Thread.currentThread())) {
+        blockedThreads.remove(Thread.currentThread());
       }
     }
 
@@ -143,49 +180,27 @@ public final class HandlerThreadPool {
       int computingCount = 0;
       for (Iterator<Thread> threads = computingThreads.iterator();
           computingCount < MAX_COMPUTING_JOBS && threads.hasNext(); ) {
-        if (isComputing.test(threads.next())) {
+        Thread thread = threads.next();
+        if (isComputing.test(thread)) {
           computingCount++;
         } else {
           threads.remove();
+          blockedThreads.add(thread);
         }
       }
     }
   }
 
-  private final class PoolThread extends StarvationGuard.GuardedThread implements Runnable {
+  private final class PoolThread implements Runnable {
     private final AtomicBoolean woken = new AtomicBoolean();
     private volatile @Nullable Thread thread;
-    private volatile @Nullable JobQueue lastQueue;
-
-    @Override
-    boolean hasJob() {
-      return lastQueue != null;
-    }
-
-    @Override
-    void markComputing() {
-      lock.lock();
-      try {
-        JobQueue queue = lastQueue;
-        if (queue != null) {
-          queue.computingThreads.add(requireNonNull(thread));
-        }
-      } finally {
-        lock.unlock();
-      }
-    }
+    private @Nullable JobQueue lastQueue;
 
     void wake() {
       if (thread != null) {
         woken.set(true);
         LockSupport.unpark(thread);
-      } else {
-        GUARD.runAtNormalPriority(this::startThread);
-      }
-    }
-
-    private void startThread() {
-      if (!startPlatformThread()) {
+      } else if (!startPlatformThread()) {
         Thread.ofVirtual().name(threadName).inheritInheritableThreadLocals(false).start(this);
       }
     }
@@ -195,11 +210,7 @@ public final class HandlerThreadPool {
         return false;
       }
       try {
-        Thread.ofPlatform()
-            .name(threadName)
-            .daemon()
-            .inheritInheritableThreadLocals(false)
-            .start(this);
+        new StepThread(threadName, this).start();
       } catch (OutOfMemoryError threadLimitReached) {
         return false;
       }
@@ -212,12 +223,10 @@ public final class HandlerThreadPool {
       Thread current = Thread.currentThread();
       thread = current;
       try {
-        GUARD.addCurrentThread(this);
         while (runNextJob()) {
           Thread.interrupted();
         }
       } finally {
-        GUARD.removeCurrentThread();
         if (!current.isVirtual()) {
           platformThreadCount.decrementAndGet();
         }
@@ -241,11 +250,14 @@ public final class HandlerThreadPool {
         } else if (searcher == null && !queuesWithJobs.isEmpty()) {
           searcher = this;
           parkNanos = POLL_INTERVAL_NANOS;
+        } else if (StepThread.isPriorityTooLow()) {
+          return false;
         } else {
           idleThreads.add(this);
         }
       } finally {
         lock.unlock();
+        enqueueSubmittedJobs();
       }
       if (appointed != null) {
         appointed.wake();
@@ -255,9 +267,13 @@ public final class HandlerThreadPool {
         return true;
       }
       Thread.currentThread().setContextClassLoader(contextLoader);
-      job.run();
-      // A thread that ends here is no searcher, and canStartJob removes it from computingThreads.
-      return !hasLowPriority() && ThreadLocalCleaner.removeValues();
+      try {
+        job.run();
+      } finally {
+        StepThread.endStep();
+      }
+      // A thread that ends here is no searcher, and its queue forgets it.
+      return ThreadLocalCleaner.removeValues();
     }
 
     private void awaitWakeUp(long timeoutNanos) {
@@ -269,9 +285,8 @@ public final class HandlerThreadPool {
     }
 
     private @Nullable Runnable takeJob() {
-      JobQueue previousQueue = lastQueue;
-      if (previousQueue != null) {
-        previousQueue.computingThreads.remove(Thread.currentThread());
+      if (lastQueue != null) {
+        lastQueue.onJobEnd();
         lastQueue = null;
       }
       for (int remaining = queuesWithJobs.size(); remaining > 0; remaining--) {
@@ -281,8 +296,7 @@ public final class HandlerThreadPool {
           queuesWithJobs.add(queue);
         }
         if (job != null) {
-          queue.computingThreads.add(Thread.currentThread());
-          queue.lastStartNanos = System.nanoTime();
+          queue.onJobStart();
           lastQueue = queue;
           return job;
         }

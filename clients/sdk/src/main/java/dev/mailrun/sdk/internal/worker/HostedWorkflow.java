@@ -24,9 +24,18 @@ final class HostedWorkflow {
       WorkflowDefinition<?> definition, HandlerEnvironment environment, Executor handlerExecutor) {
     this.definition = definition;
     this.stepExecutor = environment.executor();
-    this.environment =
-        environment.withExecutor(attempt -> stepExecutor.execute(StepPacer.meterAttempt(attempt)));
+    this.environment = environment.withExecutor(this::executeAttempt);
     this.handlerExecutor = new HandlerStarts(handlerExecutor);
+  }
+
+  private void executeAttempt(Runnable attempt) {
+    Runnable metered = StepPacer.meterAttempt(attempt);
+    stepExecutor.execute(
+        () -> {
+          StepThread.beginStep();
+          metered.run();
+          StepThread.endStep();
+        });
   }
 
   /** Returns the expected size of a decision, or 0 while that is small. */

@@ -1,7 +1,6 @@
 package dev.mailrun.sdk.internal.worker;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.protocol.Command;
@@ -11,6 +10,8 @@ import dev.mailrun.sdk.workflow.Step;
 import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Paces the steps with one name, which need memory for their results, and CPU after they have
@@ -18,8 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>Steps start freely while their expected results fit in {@code maxBytes}, and their expected
  * CPU time in one second of all cores. Beyond that, as many start each second as fit, so steps of
- * similar duration also end at that rate. Until the first result, the largest is expected, and no
- * CPU time. A parallel group counts as its first step.
+ * similar duration also end at that rate. Until the first result, the largest is expected, and
+ * {@link #INITIAL_CPU_NANOS}. A parallel group counts as its first step.
  */
 final class StepPacer {
   private static final long PERIOD_NANOS = SECONDS.toNanos(1);
@@ -29,6 +30,9 @@ final class StepPacer {
   /** The pool bounds longer computations, and they must not dominate the average. */
   private static final long MAX_CPU_SAMPLE_NANOS =
       PERIOD_NANOS * CORE_COUNT / HandlerThreadPool.MAX_COMPUTING_JOBS;
+
+  /** The steps that start at once on a core then take half a second for one time slice each. */
+  private static final long INITIAL_CPU_NANOS = MILLISECONDS.toNanos(8);
 
   private static final int CPU_DECAY_DIVISOR = 32;
 
@@ -50,6 +54,7 @@ final class StepPacer {
   /** {@code isStepPoolStalled} tells whether a step with a timeout would find no thread. */
   StepPacer(Step<?> step, long maxBytes, BooleanSupplier isStepPoolStalled) {
     this.maxBytes = maxBytes;
+    handlerCpuNanos.set(readCpuNanos() < 0 ? 0 : INITIAL_CPU_NANOS);
     this.isExecutorStalled =
         step.options().attemptTimeout() == null ? () -> false : isStepPoolStalled;
     this.isSizeKnown =
@@ -120,12 +125,16 @@ final class StepPacer {
    * running ones than may compute at once, so that quick steps make no system call.
    */
   long beginMeasurement() {
-    if (runningCount.get() <= HandlerThreadPool.MAX_COMPUTING_JOBS
-        || !StarvationGuard.INSTANCE.isPoolThread()) {
-      return -1;
+    long cpuNanos = runningCount.get() > HandlerThreadPool.MAX_COMPUTING_JOBS ? readCpuNanos() : -1;
+    if (cpuNanos >= 0) {
+      MEASURING_PACER.set(this);
     }
-    MEASURING_PACER.set(this);
-    return ThreadStates.getCurrentCpuNanos();
+    return cpuNanos;
+  }
+
+  /** Returns -1 outside a pool, as in the simulator, whose results must not depend on CPU time. */
+  private static long readCpuNanos() {
+    return Thread.currentThread() instanceof StepThread ? ThreadStates.getCurrentCpuNanos() : -1;
   }
 
   /** Does nothing unless the caller's thread has begun a measurement. */

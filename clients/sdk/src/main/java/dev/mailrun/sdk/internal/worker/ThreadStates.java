@@ -1,6 +1,5 @@
 package dev.mailrun.sdk.internal.worker;
 
-import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.util.concurrent.locks.LockSupport;
@@ -37,18 +36,6 @@ final class ThreadStates {
   /** Returns the CPU time of the calling thread, or -1 if that is unknown. */
   static long getCurrentCpuNanos() {
     return HAS_MANAGEMENT ? ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() : -1;
-  }
-
-  /** Returns the time for which garbage collections have stopped all threads so far. */
-  static long getGcPauseMillis() {
-    long pauseMillis = 0;
-    if (HAS_MANAGEMENT) {
-      for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-        // ZGC and Shenandoah report their concurrent work as "Cycles".
-        pauseMillis += collector.getName().endsWith("Cycles") ? 0 : collector.getCollectionTime();
-      }
-    }
-    return pauseMillis;
   }
 
   /** A thread that waits for a socket or a file is runnable, but in a native call. */

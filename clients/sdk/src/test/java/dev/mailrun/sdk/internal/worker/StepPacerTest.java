@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class StepPacerTest {
@@ -33,11 +35,26 @@ final class StepPacerTest {
   }
 
   @Test
+  void stepsOfUnknownCpuTimeStartGradually() {
+    StepPacer pacer =
+        CompletableFuture.supplyAsync(
+                () -> new StepPacer(STEP, 1 << 20, () -> false),
+                new HandlerThreadPool("test-handler").createQueue())
+            .join();
+
+    long startCount =
+        IntStream.range(0, 1_000 * CORE_COUNT).filter(unused -> pacer.tryStart()).count();
+
+    assertThat(startCount).isBetween(124L * CORE_COUNT, 126L * CORE_COUNT);
+  }
+
+  @Test
   void stepWithATimeoutWaitsOutsideAStalledPool() {
     var isStalled = new AtomicBoolean(true);
     var options = StepOptions.DEFAULT.withAttemptTimeout(Duration.ofSeconds(1));
     var pacer =
-        new StepPacer(STEP.withOptions(options), 1 << 20, isStalled::get);
+        new StepPacer(
+            new Step<>("quote", Integer.class, options, step -> 0), 1 << 20, isStalled::get);
 
     assertThat(pacer.tryStartAt(0)).isFalse();
     assertThat(new StepPacer(STEP, 1 << 20, isStalled::get).tryStart()).isTrue();
