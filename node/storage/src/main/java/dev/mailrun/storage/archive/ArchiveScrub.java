@@ -65,7 +65,7 @@ final class ArchiveScrub {
       if (writer == null) {
         return;
       }
-      cursor = GarbageScan.createRawCursor(file);
+      cursor = GarbageScan.createRawCursor(file, 1);
       cursor.seek(new byte[1]);
       rowNumber = 0;
     }

@@ -63,6 +63,19 @@ final class Block {
     }
   }
 
+  int getSizeBytes() {
+    return bytes.length;
+  }
+
+  /** Returns a copy in which the last row has an empty value. */
+  Block dropLastValue() {
+    // The length of the value follows the key.
+    int keyEnd = bounds[boundCount - 3];
+    byte[] copy = Arrays.copyOf(bytes, keyEnd + 1);
+    copy[keyEnd] = 0;
+    return new Block(copy);
+  }
+
   int getRowCount() {
     return boundCount / BOUNDS_PER_ROW;
   }

@@ -6,14 +6,24 @@ import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows of a file below a key. It reads nothing of deleted or fully expired slots. */
+/**
+ * Reads the rows of a file below a key. It reads nothing of deleted or fully expired slots.
+ *
+ * <p>A block ends with the row that fills it, which may have megabytes, and a scan has a cursor on
+ * each of any number of files. So a cursor drops the last value of a block that exceeds its part of
+ * {@link #MAX_SCAN_BYTES}, and reads that value again when it is needed.
+ */
 final class FileCursor implements RowSource {
+  /** The blocks that the cursors of one scan keep whole. */
+  private static final int MAX_SCAN_BYTES = 4 << 20;
+
   /** A block, and its number in its parent. */
-  private record Node(Block parent, int number, Block block) {}
+  private record Node(Block parent, int number, Block block, boolean lacksLastValue) {}
 
   private final LiveFile live;
   private final Horizons horizons;
   private final byte[] endKey;
+  private final int maxBlockBytes;
   private @Nullable Node index;
   private @Nullable Node rows;
 
@@ -28,7 +38,9 @@ final class FileCursor implements RowSource {
   /** No row is from this key up to the current one. */
   private byte @Nullable [] gapStartKey;
 
-  FileCursor(LiveFile live, Horizons horizons, byte[] endKey) {
+  /** {@code cursorCount} is the number of cursors of the same scan. */
+  FileCursor(LiveFile live, Horizons horizons, byte[] endKey, int cursorCount) {
+    this.maxBlockBytes = MAX_SCAN_BYTES / cursorCount;
     this.live = live;
     this.horizons = horizons;
     this.endKey = endKey;
@@ -67,7 +79,10 @@ final class FileCursor implements RowSource {
 
   @Override
   public byte[] getValue() {
-    return requireNonNull(rows).block.getValue(row);
+    Node node = requireNonNull(rows);
+    return node.lacksLastValue && row == node.block.getRowCount() - 1
+        ? readNode(node.parent, node.number).block.getValue(row)
+        : node.block.getValue(row);
   }
 
   @Override
@@ -116,7 +131,7 @@ final class FileCursor implements RowSource {
       Node found =
           previousRows != null && isNode(previousRows, index.block, number)
               ? previousRows
-              : readNode(index.block, number);
+              : trimNode(readNode(index.block, number));
       previousRows = rows;
       rows = found;
     }
@@ -130,6 +145,15 @@ final class FileCursor implements RowSource {
 
   private Node readNode(Block parent, int number) {
     blockReadCount++;
-    return new Node(parent, number, live.file.readBlock(parent, number));
+    return new Node(parent, number, live.file.readBlock(parent, number), false);
+  }
+
+  /** A value that is the smaller part of its block is not worth a second read. */
+  private Node trimNode(Node node) {
+    int sizeBytes = node.block.getSizeBytes();
+    int lastValueBytes = node.block.getValueLength(node.block.getRowCount() - 1);
+    return sizeBytes > maxBlockBytes && lastValueBytes > sizeBytes / 2
+        ? new Node(node.parent, node.number, node.block.dropLastValue(), true)
+        : node;
   }
 }

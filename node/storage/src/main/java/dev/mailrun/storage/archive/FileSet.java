@@ -64,7 +64,9 @@ record FileSet(
     List<RowSource> sources = new ArrayList<>();
     sources.add(new StagedRows(staged));
     sources.add(new StagedRows(sealing));
-    files.reversed().forEach(live -> sources.add(new FileCursor(live, horizons, storedEndKey)));
+    files
+        .reversed()
+        .forEach(live -> sources.add(new FileCursor(live, horizons, storedEndKey, files.size())));
     return new MergingCursor(sources, horizons, storedEndKey, keepsTombstones);
   }
 

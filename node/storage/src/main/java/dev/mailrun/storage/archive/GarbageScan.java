@@ -23,10 +23,10 @@ final class GarbageScan {
     private final FileCursor cursor;
     private int rowNumber;
 
-    private ScannedFile(LiveFile live, int index) {
+    private ScannedFile(LiveFile live, int index, int fileCount) {
       this.live = live;
       this.index = index;
-      cursor = createRawCursor(live.file);
+      cursor = createRawCursor(live.file, fileCount);
     }
 
     private byte[] getKey() {
@@ -49,12 +49,14 @@ final class GarbageScan {
 
   GarbageScan(ArchiveVersion version) {
     this.version = version;
-    version.streamFiles().forEach(live -> files.add(new ScannedFile(live, files.size())));
+    List<LiveFile> liveFiles = version.streamFiles().toList();
+    liveFiles.forEach(live -> files.add(new ScannedFile(live, files.size(), liveFiles.size())));
   }
 
   /** Returns a cursor that skips no row of {@code file}. */
-  static FileCursor createRawCursor(ArchiveFile file) {
-    return new FileCursor(new LiveFile(file, 0, new BitSet()), Horizons.NONE, ArchiveKeys.END);
+  static FileCursor createRawCursor(ArchiveFile file, int cursorCount) {
+    return new FileCursor(
+        new LiveFile(file, 0, new BitSet()), Horizons.NONE, ArchiveKeys.END, cursorCount);
   }
 
   boolean isDone() {

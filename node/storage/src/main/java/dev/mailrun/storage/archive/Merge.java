@@ -16,7 +16,8 @@ final class Merge {
 
   final ArchiveFileWriter writer;
   private final MergingCursor rows;
-  private boolean hasRow;
+  private boolean isStarted;
+  private boolean hasRow = true;
 
   Merge(FileSet set, List<LiveFile> inputs, ArchiveFileWriter writer) {
     this.kind = inputs.getFirst().file.kind;
@@ -27,7 +28,6 @@ final class Merge {
     rows =
         new FileSet(null, null, inputs, set.horizons())
             .openCursor(ArchiveKeys.END, /* keepsTombstones= */ true);
-    hasRow = rows.seek(new byte[1]);
   }
 
   static long estimateLiveBytes(FileSet set, List<LiveFile> inputs) {
@@ -40,6 +40,11 @@ final class Merge {
 
   /** Copies rows of about {@code maxBytes} before the compression of blocks, and returns that. */
   long copyRows(long maxBytes) {
+    if (!isStarted) {
+      // Any number of merges may wait for their turn, and until then they hold no block.
+      isStarted = true;
+      hasRow = rows.seek(new byte[1]);
+    }
     long copiedBytes = 0;
     for (; hasRow && copiedBytes < maxBytes; hasRow = rows.next()) {
       writer.addRow(rows.getKey(), rows.getValue());
