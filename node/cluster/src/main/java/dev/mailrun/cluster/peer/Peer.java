@@ -9,6 +9,7 @@ import dev.mailrun.cluster.wire.Envelope;
 import dev.mailrun.cluster.wire.Handshake;
 import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.PeerFrame;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
 import dev.mailrun.transport.EventLoop;
@@ -116,6 +117,14 @@ final class Peer {
       return false;
     }
     var queued = new OutgoingFrame.Message(channel.getWireId(), message);
+    if (queued.computeEnvelopeSize() > Limits.MAX_FRAME_BYTES - TARGET_FRAME_BYTES) {
+      LOG.error(
+          "Dropping a message of {} bytes on channel {} to node {}, which may not fit into a frame",
+          queued.computeEnvelopeSize(),
+          channel,
+          nodeId);
+      return false;
+    }
     queue.add(queued);
     queuedBytes += queued.computeEnvelopeSize();
     return true;

@@ -68,6 +68,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private List<NodeInfo> nodes = List.of();
   private List<Integer> gossipPeerIds = List.of();
   private int nodeId;
+  private int stateMachineVersion;
   private long roundCount;
 
   /** The consecutive rounds at which a connection to the client port had not sent its hello. */
@@ -89,6 +90,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   public void updateMap(ClusterMap map, int localNodeId) {
     nodeId = localNodeId;
+    stateMachineVersion = map.getStateMachineVersion();
     nodes = map.getNodesList();
     List<Integer> liveNodeIds =
         nodes.stream()
@@ -129,16 +131,16 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       dispatcher.onWorkflowsDiscovered();
     }
     handshakeRoundCount = dispatcher.hasPendingHandshake() ? handshakeRoundCount + 1 : 0;
-    var message = DiscoveryMessage.newBuilder();
+    List<WorkerSighting> gossip = new ArrayList<>();
     for (WorkerPool pool : dispatcher.listPools()) {
       List<WorkerSighting> sightings = getSightings(pool.workflow);
       sightings.replaceAll(old -> old.toBuilder().setAgeRounds(old.getAgeRounds() + 1).build());
       sightings.removeIf(sighting -> sighting.getAgeRounds() > MAX_AGE_ROUNDS);
-      message.addAllSightings(sightings);
+      gossip.addAll(sightings);
       pool.hasRemoteWorker = sightings.stream().anyMatch(this::isRecent);
       boolean served = dispatcher.hasResponsiveWorker(pool);
       if (served) {
-        addLocalSightings(pool, message);
+        addLocalSightings(pool, gossip);
       }
       requestBuilds(pool, sightings);
       boolean starved = pool.pollStarved();
@@ -156,12 +158,12 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       }
     }
     sightedWorkflows.clear();
-    if (message.getSightingsCount() > 0) {
-      sendToNodes(gossipPeerIds, message.build());
+    for (DiscoveryMessage message : SightingCodec.encodeSightings(gossip, stateMachineVersion)) {
+      sendToNodes(gossipPeerIds, message);
     }
   }
 
-  private void addLocalSightings(WorkerPool pool, DiscoveryMessage.Builder message) {
+  private void addLocalSightings(WorkerPool pool, List<WorkerSighting> gossip) {
     pool.getSessions().stream()
         .collect(groupingBy(worker -> worker.hello.getBuildId(), LinkedHashMap::new, toList()))
         .entrySet()
@@ -169,12 +171,13 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
         .limit(MAX_BUILDS_PER_WORKFLOW)
         .forEach(
             build ->
-                message
-                    .addSightingsBuilder()
-                    .setWorkflow(pool.workflow)
-                    .setNodeId(nodeId)
-                    .setBuildId(build.getKey())
-                    .setWorkerHash(pickRandom(build.getValue()).hello.getWorkerId().hashCode()));
+                gossip.add(
+                    WorkerSighting.newBuilder()
+                        .setWorkflow(pool.workflow)
+                        .setNodeId(nodeId)
+                        .setBuildId(build.getKey())
+                        .setWorkerHash(pickRandom(build.getValue()).hello.getWorkerId().hashCode())
+                        .build()));
   }
 
   /** Tells {@code pool} the builds that only other nodes have, and asks for those that it needs. */
@@ -261,7 +264,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   @Override
   public void onMessage(int senderId, ByteString bytes) throws InvalidProtocolBufferException {
     DiscoveryMessage message = DiscoveryMessage.parseFrom(bytes);
-    message.getSightingsList().forEach(this::addSighting);
+    SightingCodec.decodeSightings(message).forEach(this::addSighting);
     message
         .getRequestedWorkflowsList()
         .forEach(workflow -> referWorker(workflow, _ -> true, senderId));

@@ -36,6 +36,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Discovery on virtual time, among nodes that always have a run that waits for a worker. */
 class WorkerDiscoveryTest {
@@ -47,6 +49,9 @@ class WorkerDiscoveryTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final Random random = new Random(1);
   private final List<FakeNode> nodes = new ArrayList<>();
+  private int stateMachineVersion = 5;
+  private int maxMessageBytes;
+  private long sentBytes;
 
   private final class FakeNode implements PeerMessenger {
     final int nodeId = nodes.size() + 1;
@@ -80,6 +85,8 @@ class WorkerDiscoveryTest {
 
     @Override
     public void send(int targetId, PeerChannel channel, MessageLite message) {
+      maxMessageBytes = Math.max(maxMessageBytes, message.getSerializedSize());
+      sentBytes += message.getSerializedSize();
       loop.schedule(
           LATENCY_NANOS,
           () -> {
@@ -198,7 +205,7 @@ class WorkerDiscoveryTest {
   }
 
   private void publishMap(List<FakeNode> deadNodes) {
-    var builder = ClusterMap.newBuilder();
+    var builder = ClusterMap.newBuilder().setStateMachineVersion(stateMachineVersion);
     for (FakeNode node : nodes) {
       NodeInfo.Builder info =
           builder.addNodesBuilder().setId(node.nodeId).setClientAddress("" + node.nodeId);
@@ -337,6 +344,30 @@ class WorkerDiscoveryTest {
     loop.advance(SECONDS.toNanos(40));
 
     assertThat(nodes).allMatch(node -> node.dispatcher.findPool("retired") == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 30000000", "5, 3000000"})
+  void gossipAboutThousandsOfLongNamesArrivesInSmallMessages(int version, long maxRoundBytes) {
+    stateMachineVersion = version;
+    startNodes(SUBSET_SIZE);
+    List<String> workflows =
+        IntStream.range(0, 4_000).mapToObj(index -> "w".repeat(500) + index).toList();
+    var link = new FakeWorker("link");
+    for (FakeNode node : nodes.subList(1, SUBSET_SIZE)) {
+      for (String buildId : List.of("a".repeat(500), "b".repeat(500))) {
+        node.dispatcher.attach(
+            link, WorkerHello.newBuilder().setBuildId(buildId).addAllWorkflows(workflows).build());
+      }
+    }
+    loop.advance(MILLISECONDS.toNanos(1_500));
+    sentBytes = 0;
+
+    loop.advance(MILLISECONDS.toNanos(500));
+
+    assertThat(maxMessageBytes).isLessThan(2 * Limits.PAGE_BYTES);
+    assertThat(sentBytes / SUBSET_SIZE).isLessThan(maxRoundBytes);
+    assertThat(workflows).allMatch(name -> nodes.getFirst().dispatcher.findPool(name) != null);
   }
 
   @Test

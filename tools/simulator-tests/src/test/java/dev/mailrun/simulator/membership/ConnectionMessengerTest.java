@@ -14,6 +14,7 @@ import dev.mailrun.cluster.wire.Hello;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Machine;
@@ -97,6 +98,15 @@ class ConnectionMessengerTest {
 
     assertThat(first.disconnectCount + second.disconnectCount).isZero();
     assertThat(second.received).hasSize(2);
+  }
+
+  @Test
+  void messageThatExceedsAFrameIsDroppedAlone() {
+    first.send(2, "x".repeat(Limits.MAX_FRAME_BYTES));
+    first.send(2, "a");
+    runMillis(1_000);
+
+    assertThat(second.received).map(String::length).containsExactly(1);
   }
 
   @Test
