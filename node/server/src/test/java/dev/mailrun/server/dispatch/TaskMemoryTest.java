@@ -167,7 +167,7 @@ class TaskMemoryTest {
     assertThat(results)
         .filteredOn(result -> result.get() != null)
         .hasSizeBetween(1, LeaderHarness.READ_BUDGET_BYTES / 8 / 1_000_000);
-    harness.advanceMillis(runCount * 1_000);
+    harness.advanceMillis(runCount * 1_000L);
     assertThat(results)
         .hasSize(runCount)
         .allMatch(result -> result.get().getResolvedEntry().getSerializedSize() > 1_000_000);
