@@ -134,9 +134,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/seeds-of-the-release.md#open-failures",
-      messagePattern = "P7: .* was postponed by \\d ms")
   void endOfAPossibleLagWithoutCatchUpPostponesNoTimeout() {
     Simulation.run(Scenario.SUSPENDED_SURVIVOR, 43_009_856, null);
   }

@@ -111,8 +111,16 @@ public class CatchUpCounter {
    */
   protected long subtractStall(long advanceMillis, long measuredMillis, long widthMillis) {
     long recoveredMillis = Math.min(advanceMillis - measuredMillis, stallMillis);
+    long previousStallMillis = stallMillis;
     stallMillis = Math.min(stallMillis - recoveredMillis, widthMillis);
-    return advanceMillis - Math.max(recoveredMillis, 0);
+    return advanceMillis
+        - Math.max(recoveredMillis, 0)
+        + getCountedStallMillis(Math.max(stallMillis - previousStallMillis, 0));
+  }
+
+  /** A stall whose recovery will be subtracted must not also cancel a pending catch-up. */
+  protected long getCountedStallMillis(long addedStallMillis) {
+    return addedStallMillis;
   }
 
   /**

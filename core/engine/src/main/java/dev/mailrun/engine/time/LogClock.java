@@ -28,7 +28,7 @@ public class LogClock implements PartitionClock {
    * The counter overstates a catch-up by about the width of a healthy interval, so the end of a lag
    * that was none counts a little. This much is part of the deadline, and postpones no timeout.
    */
-  static final long COUNTING_ERROR_MILLIS = 10;
+  protected static final long COUNTING_ERROR_MILLIS = 10;
 
   /**
    * A running worker ends a lag of over 100 ms, less the delay of its frames. What it leaves is
@@ -157,7 +157,7 @@ public class LogClock implements PartitionClock {
   protected long getMarginMillis() {
     return possibleLagMillis <= MAX_INCLUDED_LAG_MILLIS
         ? possibleLagMillis
-        : CatchUpCounter.TOLERANCE_MILLIS + COUNTING_ERROR_MILLIS;
+        : CatchUpCounter.TOLERANCE_MILLIS + getCountingErrorMillis();
   }
 
   /**
@@ -166,7 +166,16 @@ public class LogClock implements PartitionClock {
    * itself.
    */
   protected long getIncludedCatchUpMillis() {
-    return latest - now - catchUp.getStallMs() + COUNTING_ERROR_MILLIS;
+    return latest - now - catchUp.getStallMs() + getCountingErrorMillis();
+  }
+
+  /**
+   * The counter defers a small reduction of the gap, and may count it when the lag ends. It
+   * predates a wait that opens now, and so must not postpone it.
+   */
+  protected long getCountingErrorMillis() {
+    long deferredMillis = catchUp.getGapMs() - (latest + possibleLagMillis - now);
+    return COUNTING_ERROR_MILLIS + Math.clamp(deferredMillis, 0, CatchUpCounter.TOLERANCE_MILLIS);
   }
 
   /** Returns how far log time may still catch up. */

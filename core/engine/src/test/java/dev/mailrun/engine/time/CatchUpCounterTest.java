@@ -20,6 +20,21 @@ class CatchUpCounterTest {
   }
 
   @Test
+  void stallsThatLogTimeRecoversCancelNoPendingCatchUp() {
+    var counter = new CatchUpCounter(CatchUpState.newBuilder().setGapMs(1_005).build());
+    CommandBatch batch =
+        CommandBatch.newBuilder().setElapsedMs(10).setElapsedIsComplete(true).build();
+    counter.recordEntry(batch, 50, 965, 960);
+    for (int index = 0; index < 40; index++) {
+      counter.recordEntry(batch, index % 2 == 0 ? 9 : 11, 965, 960);
+    }
+
+    counter.recordEntry(batch, 50, 925, 920);
+
+    assertThat(counter.getState().getTotalMs()).isEqualTo(80);
+  }
+
+  @Test
   void storedUptimeSeparatesAnOutageFromTheCatchUpThatEndsIt() {
     var counter = new CatchUpCounter(CatchUpState.getDefaultInstance());
     counter.recordEntry(createBatch(0).build(), 0, 60_000, 60_000);

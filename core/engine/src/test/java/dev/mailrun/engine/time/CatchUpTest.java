@@ -85,6 +85,19 @@ class CatchUpTest extends EngineTestBase {
     assertThat(run.describe().getOpenWait().getPostponedMs()).isZero();
   }
 
+  @Test
+  void intervalThatNarrowedBeforeTheWaitOpenedPostponesNoTimeout() {
+    beginMeasuredBatch(0, 38, LAG_MILLIS);
+    partition.now += 38;
+    beginMeasuredBatch(0, 0, LAG_MILLIS);
+    run.openWait(createWait("a").setTimeoutMs(TIMEOUT_MILLIS));
+
+    partition.now += 38;
+    beginMeasuredBatch(0, 0, 0);
+
+    assertThat(run.describe().getOpenWait().getPostponedMs()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 30, 1_000})
   void onlyACatchUpBeyondTheIntervalPostponesTheTimeout(long excessMillis) {

@@ -33,13 +33,6 @@ final class EarlierClock extends LogClock {
     this.version = version;
   }
 
-  /** Returns the clock that applies the first entry of version 4. */
-  PartitionClock toPresentClock() {
-    PartitionMetadata.Builder metadata = PartitionMetadata.newBuilder();
-    writeTo(metadata);
-    return new LogClock(metadata.build());
-  }
-
   @Override
   public PartitionClock advance(CommandBatch batch, PartitionPolicy policy, boolean isRestoring) {
     return new EarlierClock(this, batch, policy.getStateMachineVersion(), isRestoring);

@@ -9,6 +9,7 @@ import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.PartitionMetadataOrBuilder;
 import dev.mailrun.engine.restore.Restore;
+import dev.mailrun.engine.time.LogClock;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.migration.record.EarlierRunUpgrader;
 import dev.mailrun.migration.record.RunOrigin;
@@ -24,7 +25,14 @@ public final class EarlierVersions implements Migration {
 
   @Override
   public PartitionClock openClock(PartitionMetadata stored) {
-    return getVersion(stored) <= 3 ? new EarlierClock(stored) : Migration.super.openClock(stored);
+    return openClock(stored, getVersion(stored));
+  }
+
+  private static PartitionClock openClock(PartitionMetadata stored, int version) {
+    if (version <= 3) {
+      return new EarlierClock(stored);
+    }
+    return version == 4 ? new Version4Clock(stored) : new LogClock(stored);
   }
 
   @Override
@@ -68,9 +76,13 @@ public final class EarlierVersions implements Migration {
 
   @Override
   public PartitionClock switchClock(PartitionClock previous, int version) {
-    return version > 3 && previous instanceof EarlierClock earlier
-        ? earlier.toPresentClock()
-        : previous;
+    if ((version > 3 && previous instanceof EarlierClock)
+        || (version > 4 && previous instanceof Version4Clock)) {
+      PartitionMetadata.Builder metadata = PartitionMetadata.newBuilder();
+      previous.writeTo(metadata);
+      return openClock(metadata.build(), version);
+    }
+    return previous;
   }
 
   @Override

@@ -87,18 +87,21 @@ final class ClockPoller {
     return repliesByNodeId.values().stream().map(Reply::sample).toList();
   }
 
-  void sendResults(Agreement agreement) {
+  /** {@code uptime} is this machine's, and was read after every reply had arrived. */
+  void sendResults(Agreement agreement, UptimeReading uptime) {
     onResult();
     repliesByNodeId.forEach(
         (nodeId, reply) ->
-            messenger.send(nodeId, PeerChannel.CLOCK, createResult(reply, agreement)));
+            messenger.send(nodeId, PeerChannel.CLOCK, createResult(reply, agreement, uptime)));
   }
 
-  private static ClockMessage createResult(Reply reply, Agreement agreement) {
+  private static ClockMessage createResult(Reply reply, Agreement agreement, UptimeReading uptime) {
     return ClockMessage.newBuilder()
         .setVersion(SteadyClock.MESSAGE_VERSION)
         .setReply(true)
         .setPoll(true)
+        .setBootId(uptime.bootId())
+        .setUptimeNanos(uptime.uptimeNanos())
         .setTimeEpoch(reply.message.getTimeEpoch())
         .setSession(reply.message.getSenderSession())
         .setRequestTimeNanos(reply.message.getSenderTimeNanos())

@@ -62,6 +62,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   private final PeerSamples samples;
   private final ClockPoller poller;
   private final PeerUptimes uptimes = new PeerUptimes();
+  private @Nullable PollerUptime pollerUptime;
   private final TimeEpoch epoch;
   private EventLoop.@Nullable ScheduledTask nextRound;
   private long roundDelayNanos = RETRY_DELAY_NANOS;
@@ -224,13 +225,14 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     List<MachineUptime> bounds = new ArrayList<>();
     bounds.add(steadyClock.createUptimeReading(notBefore).toMessage(selfNodeId, notAfter));
     samples.forEach(
-        (nodeId, sample) -> {
-          if (sample.receiveTime() <= notBefore) {
-            long ageMillis = (notBefore - sample.receiveTime()) / NANOS_PER_MILLI;
-            MachineUptime uptime = sample.uptime().toMessage(nodeId, notAfter);
-            bounds.add(uptime.toBuilder().setAgeMs(ageMillis).build());
-          }
-        });
+        (nodeId, sample) ->
+            sample.uptime().addTo(bounds, nodeId, sample.receiveTime(), notBefore, notAfter));
+    // Two nodes of a large cluster may sample no machine in common, but they have one poller.
+    if (pollerUptime != null && samples.get(pollerUptime.nodeId()) == null) {
+      pollerUptime
+          .reading()
+          .addTo(bounds, pollerUptime.nodeId(), pollerUptime.receiveTime(), notBefore, notAfter);
+    }
     bounds.removeIf(uptime -> uptime.getBootId() == MachineClocks.UNKNOWN_BOOT_ID);
     return bounds;
   }
@@ -297,11 +299,14 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     resample();
   }
 
+  private record PollerUptime(int nodeId, UptimeReading reading, long receiveTime) {}
+
   private void resample() {
     session++;
     agreement = null;
     voteExpiryTime = 0;
     samples.clear();
+    pollerUptime = null;
     poller.discardPoll();
     runRound();
   }
@@ -352,7 +357,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     Agreement counted = countVotes(addOwnSample(poller.listSamples()));
     if (counted != null) {
       acceptVote(counted);
-      poller.sendResults(counted);
+      poller.sendResults(counted, steadyClock.createUptimeReading(steadyClock.getMonotonicTime()));
     }
     poller.endPoll(members.get());
   }
@@ -389,7 +394,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     } else if (message.getSession() == session
         && now - message.getRequestTimeNanos() <= settings.getSampleLifetimeNanos()) {
       if (message.getPoll()) {
-        onPollResult(message);
+        onPollResult(nodeId, message, now);
       } else {
         peerBounds.lowerBound(nodeId, message, now);
         onReply(nodeId, message, PeerSample.fromReply(message, now));
@@ -440,8 +445,10 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     }
   }
 
-  private void onPollResult(ClockMessage result) {
+  private void onPollResult(int nodeId, ClockMessage result, long now) {
     long replyTime = result.getRequestTimeNanos();
+    var uptime = new UptimeReading(result.getBootId(), result.getUptimeNanos(), replyTime);
+    pollerUptime = new PollerUptime(nodeId, uptime, now);
     poller.onResult();
     acceptVote(Agreement.fromMessage(result.getAgreement(), replyTime, replyTime));
     updateAgreement(null);

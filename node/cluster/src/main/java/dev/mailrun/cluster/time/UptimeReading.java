@@ -3,6 +3,7 @@ package dev.mailrun.cluster.time;
 import static dev.mailrun.cluster.time.SteadyClock.NANOS_PER_MILLI;
 
 import dev.mailrun.protocol.MachineUptime;
+import java.util.List;
 
 /** A machine's uptime, which was read at or after this node's monotonic {@code requestTime}. */
 record UptimeReading(long bootId, long uptimeNanos, long requestTime) {
@@ -19,5 +20,14 @@ record UptimeReading(long bootId, long uptimeNanos, long requestTime) {
         .setMinMs(Math.floorDiv(uptimeNanos, NANOS_PER_MILLI))
         .setMaxMs(Math.ceilDiv(maxNanos, NANOS_PER_MILLI))
         .build();
+  }
+
+  /** Adds a peer's bounds with their age, unless the reading arrived after {@code notBefore}. */
+  void addTo(
+      List<MachineUptime> bounds, int nodeId, long receiveTime, long notBefore, long notAfter) {
+    if (receiveTime <= notBefore) {
+      long ageMillis = (notBefore - receiveTime) / NANOS_PER_MILLI;
+      bounds.add(toMessage(nodeId, notAfter).toBuilder().setAgeMs(ageMillis).build());
+    }
   }
 }

@@ -175,9 +175,6 @@ class WorkerTimeTest {
 
   /** During a possible lag, a new leader measures an outage only with such a machine. */
   @Test
-  @ExpectedToFail(
-      reason = "Each node samples only four peers",
-      messagePattern = "to contain at least one of")
   void anyTwoOfManyNodesReportTheUptimeOfACommonMachine() {
     var cluster = new ClockSimulation(25, 1).startAll();
 

@@ -1,7 +1,6 @@
 package dev.mailrun.server.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.cluster.time.MachineClocks;
@@ -104,9 +103,14 @@ public final class NodeTime {
   }
 
   /** Returns a lower bound on the time from a {@link #readMonotonicNanos} to this turn's sample. */
-  long getMillisSince(long startNanos) {
+  long getNanosSince(long startNanos) {
     long elapsedNanos = Math.max(sampleNanos - startNanos, 0);
-    return NANOSECONDS.toMillis(elapsedNanos - MachineClocks.getMaxDrift(elapsedNanos));
+    return elapsedNanos - MachineClocks.getMaxDrift(elapsedNanos);
+  }
+
+  /** Returns a {@link #readMonotonicNanos} at which this turn's sample had been taken. */
+  long getSampleEndNanos() {
+    return sampleEndNanos;
   }
 
   /** Returns the time epoch of the bounds. */

@@ -284,6 +284,7 @@ final class Proposer {
     if (index == 0) {
       return false;
     }
+    batchTimer.onBatchProposed(batch);
     lastBatchMayLag = batch.getPossibleLagMs() > 0;
     queuedBuilds.clear();
     forkVerificationQueued = false;
