@@ -16,7 +16,7 @@ groups:
         expr: mailrun_disk_waiting > 0
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "Replicas wait for the disk of {{ $labels.instance }}; 'mailrun cluster status' names the remedy, such as 'mailrun confirm-disk'"}
+        annotations: {summary: "Replicas wait for the disk of {{ $labels.instance }}; 'mailrun cluster status' names the remedy, such as 'mailrun cluster confirm-disks'"}
       - alert: MailrunDiskRolledBack
         expr: mailrun_disk_late_marks > 0
         labels: {severity: critical}

@@ -362,6 +362,7 @@ class OperatorInterfaceTest {
             "/v1/runs/api/timeouts/hold",
             "/v1/runs/api/timeouts/release",
             "/v1/cluster/correct-time",
+            "/v1/cluster/confirm-disks",
             "/v1/cluster/timeouts/hold",
             "/v1/cluster/timeouts/release")) {
       contract.check(http.post(path, ""), 200);

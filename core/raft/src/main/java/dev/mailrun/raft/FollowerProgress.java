@@ -38,6 +38,7 @@ final class FollowerProgress {
   private final ArrayDeque<InflightAppend> inflightAppends = new ArrayDeque<>();
   private Mode mode = Mode.REPLICATE;
   private long matchIndex;
+  private long loggedIndex;
   private long nextIndex;
   private long inflightBytes;
   private int stalledTicks;
@@ -51,6 +52,14 @@ final class FollowerProgress {
 
   long getMatchIndex() {
     return matchIndex;
+  }
+
+  long getLoggedIndex() {
+    return Math.max(loggedIndex, matchIndex);
+  }
+
+  void onLogged(long index) {
+    loggedIndex = Math.max(loggedIndex, index);
   }
 
   boolean isSuspect() {
@@ -82,6 +91,7 @@ final class FollowerProgress {
   void startRecovery(long newRecoveryId, long newRecoveryIndex) {
     recoveryId = newRecoveryId;
     recoveryIndex = newRecoveryIndex;
+    loggedIndex = 0;
     matchIndex = 0;
     if (mode != Mode.SNAPSHOT) {
       startProbe(newRecoveryIndex);

@@ -2,6 +2,7 @@ package dev.mailrun.raft;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.raft.Message.AppendAccepted;
+import dev.mailrun.raft.Message.AppendLogged;
 import dev.mailrun.raft.Message.AppendRejected;
 import dev.mailrun.raft.Message.Heartbeat;
 import dev.mailrun.raft.Message.HeartbeatReply;
@@ -229,6 +230,14 @@ final class Leader {
     }
   }
 
+  void onLogged(int senderId, AppendLogged reply) {
+    FollowerProgress follower = findFollower(senderId);
+    if (follower != null) {
+      follower.onLogged(reply.matchIndex());
+      advanceCommitIndex();
+    }
+  }
+
   void onRejected(int senderId, AppendRejected reply) {
     FollowerProgress follower = recordReply(senderId, reply.recoveryId());
     if (follower != null) {
@@ -283,11 +292,31 @@ final class Leader {
   }
 
   private void commitQuorumIndex() {
-    long index = getQuorumValue(state.getDurableIndex(), FollowerProgress::getMatchIndex);
+    long index =
+        Math.max(
+            getQuorumValue(state.getDurableIndex(), FollowerProgress::getMatchIndex),
+            getUnanimousIndex());
     if (index >= firstIndex && index > state.getCommitIndex()) {
       state.advanceCommitIndex(index);
       confirmReads();
     }
+  }
+
+  /**
+   * Returns the last index that every voter has logged, provided that a quorum still has that entry
+   * after the unnoticed rollback of any one of them. Otherwise it returns 0.
+   */
+  private long getUnanimousIndex() {
+    for (int[] voterIds : voterSets) {
+      if (2 * (voterIds.length - 1) <= voterIds.length) {
+        return 0;
+      }
+    }
+    long index = state.getLoggedIndex();
+    for (FollowerProgress follower : votingFollowers) {
+      index = Math.min(index, follower.isSuspect() ? 0 : follower.getLoggedIndex());
+    }
+    return index;
   }
 
   private boolean hasRecovered(FollowerProgress follower) {

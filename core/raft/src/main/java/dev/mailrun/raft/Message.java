@@ -22,6 +22,12 @@ public sealed interface Message {
   record AppendAccepted(long term, long matchIndex, long recoveryId) implements Message {}
 
   /**
+   * Precedes an {@link AppendAccepted} whose entries are {@linkplain RaftNode#onLogged logged} but
+   * not yet synced. Only a trusted follower sends it.
+   */
+  record AppendLogged(long term, long matchIndex) implements Message {}
+
+  /**
    * The follower lacks the entry at {@code previousIndex}. No index above {@code hintIndex}, whose
    * term is {@code hintTerm}, can match.
    */

@@ -3,6 +3,7 @@ package dev.mailrun.raft;
 import com.google.protobuf.ByteString;
 import dev.mailrun.raft.Message.Append;
 import dev.mailrun.raft.Message.AppendAccepted;
+import dev.mailrun.raft.Message.AppendLogged;
 import dev.mailrun.raft.Message.AppendRejected;
 import dev.mailrun.raft.Message.Heartbeat;
 import dev.mailrun.raft.Message.HeartbeatReply;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The host supplies inputs ({@link #tick}, {@link #receive}, {@link #propose}, {@link
  * #onSynced}), calls {@link #flush} after a batch of them, and then polls the role, the commit
  * index and the confirmed reads. When it submits the replica's writes to disk it calls {@link
- * #beginSync}. The commit index may exceed {@link #getDurableIndex}, since a leader replicates in
+ * #beginSync}. The commit index may exceed {@link #getLoggedIndex}, since a leader replicates in
  * parallel with its own fsync.
  *
  * <p>A replica that may have lost acknowledged state starts as {@link HardState#suspect}. It counts
@@ -80,8 +81,9 @@ public final class RaftNode {
     return state.getCommitIndex();
   }
 
-  public long getDurableIndex() {
-    return state.getDurableIndex();
+  /** Returns the last index that {@link #onLogged} or {@link #onSynced} has covered. */
+  public long getLoggedIndex() {
+    return state.getLoggedIndex();
   }
 
   /** Returns the latest membership in the log, which may be uncommitted. */
@@ -142,8 +144,22 @@ public final class RaftNode {
     return state.beginSync();
   }
 
+  /**
+   * Optionally precedes {@link #onSynced}: the writes survive a power loss, but a rollback of the
+   * disk could still lose them unnoticed. An entry is committed once a quorum has synced it, or
+   * every voter has logged it.
+   */
+  public void onLogged(long sequence) {
+    state.onLogged(sequence);
+    onDiskProgress();
+  }
+
   public void onSynced(long sequence) {
     state.onSynced(sequence);
+    onDiskProgress();
+  }
+
+  private void onDiskProgress() {
     if (leader != null) {
       leader.advanceCommitIndex();
     }
@@ -354,6 +370,7 @@ public final class RaftNode {
       case VoteRequest request -> elector.onVoteRequest(senderId, request);
       case TimeoutNow _ when !isSuspect() -> elector.startElection();
       case AppendAccepted reply when leader != null -> leader.onAccepted(senderId, reply);
+      case AppendLogged reply when leader != null -> leader.onLogged(senderId, reply);
       case AppendRejected reply when leader != null -> leader.onRejected(senderId, reply);
       case HeartbeatReply reply when leader != null -> leader.onHeartbeatReply(senderId, reply);
       default -> {}

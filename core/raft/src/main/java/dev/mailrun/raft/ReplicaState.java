@@ -1,5 +1,7 @@
 package dev.mailrun.raft;
 
+import dev.mailrun.raft.Message.AppendAccepted;
+import dev.mailrun.raft.Message.AppendLogged;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,9 +30,11 @@ final class ReplicaState {
   private long recoveryId;
   private boolean awaitingEvidence;
   private long commitIndex;
+  private long loggedIndex;
   private long durableIndex;
   private long writeSequence;
   private long hardStateSequence;
+  private long loggedSequence;
   private long syncedSequence;
 
   ReplicaState(
@@ -100,6 +104,10 @@ final class ReplicaState {
 
   long getCommitIndex() {
     return commitIndex;
+  }
+
+  long getLoggedIndex() {
+    return Math.max(loggedIndex, durableIndex);
   }
 
   long getDurableIndex() {
@@ -184,6 +192,7 @@ final class ReplicaState {
     writeSequence++;
     memberships.tailMap(fromIndex, true).clear();
     membership = memberships.lastEntry().getValue();
+    loggedIndex = Math.min(loggedIndex, fromIndex - 1);
     durableIndex = Math.min(durableIndex, fromIndex - 1);
     for (PendingSync sync : pendingSyncs) {
       sync.lastIndex = Math.min(sync.lastIndex, fromIndex - 1);
@@ -239,6 +248,31 @@ final class ReplicaState {
   long beginSync() {
     pendingSyncs.add(new PendingSync(writeSequence, log.getLastIndex()));
     return writeSequence;
+  }
+
+  void onLogged(long sequence) {
+    for (PendingSync sync : pendingSyncs) {
+      if (sync.sequence <= sequence) {
+        loggedIndex = Math.max(loggedIndex, sync.lastIndex);
+      }
+    }
+    // A rollback may undo what is only logged, so the term must be synced before the leader counts.
+    if (recoveryId == 0 && isHardStateDurable()) {
+      announceLastLoggedAppend(sequence);
+    }
+    loggedSequence = sequence;
+  }
+
+  private void announceLastLoggedAppend(long sequence) {
+    for (HeldMessage held : heldMessages.reversed()) {
+      if (held.sequence() <= loggedSequence) {
+        return;
+      }
+      if (held.sequence() <= sequence && held.message() instanceof AppendAccepted reply) {
+        host.send(held.receiverId(), new AppendLogged(reply.term(), reply.matchIndex()));
+        return;
+      }
+    }
   }
 
   void onSynced(long sequence) {

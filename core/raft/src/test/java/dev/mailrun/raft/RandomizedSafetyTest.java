@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Interleaves ticks, syncs, deliveries and faults at random, and then demands progress. Set the
@@ -21,12 +21,13 @@ class RandomizedSafetyTest {
   private static final int STEP_COUNT = 8_000;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void committedEntriesAndConfirmedReadsSurviveRandomFaults(boolean replacesVoters) {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void committedEntriesAndConfirmedReadsSurviveRandomFaults(
+      boolean replacesVoters, boolean logsBeforeSync) {
     long committedCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        committedCount += new Execution(seed, replacesVoters).run();
+        committedCount += new Execution(seed, replacesVoters, logsBeforeSync).run();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("seed " + seed + " failed", failure);
       }
@@ -41,12 +42,14 @@ class RandomizedSafetyTest {
     private final SplittableRandom random;
     private final boolean changesMembership;
     private final boolean replacesVoters;
+    private final boolean logsBeforeSync;
     private final List<Read> reads = new ArrayList<>();
     private final List<Envelope> delayed = new ArrayList<>();
     private final Map<Integer, DiskImage> backups = new HashMap<>();
     private int isolatedId;
 
-    Execution(int seed, boolean replacesVoters) {
+    Execution(int seed, boolean replacesVoters, boolean logsBeforeSync) {
+      this.logsBeforeSync = logsBeforeSync;
       changesMembership = replacesVoters || seed % 3 == 0;
       this.replacesVoters = replacesVoters;
       group = new TestGroup(seed, seed % 2 == 0 ? 3 : 5, changesMembership ? 2 : 0);
@@ -82,6 +85,8 @@ class RandomizedSafetyTest {
         replica.node.flush();
       } else if (choice < 740) {
         replica.beginSync();
+      } else if (choice < 790 && logsBeforeSync) {
+        replica.completeLogWrite();
       } else if (choice < 850) {
         replica.completeSync();
       } else if (choice < 910) {
@@ -126,6 +131,10 @@ class RandomizedSafetyTest {
 
     /** Keeps at least one copy of every committed entry, by damaging one voter at a time. */
     private void loseData(TestReplica replica) {
+      if (logsBeforeSync) {
+        group.get(1).rollBackLoggedWrites();
+        return;
+      }
       boolean anySuspect =
           group.replicas.stream()
               .filter(r -> group.replicas.stream().anyMatch(o -> isVoterOf(r, o)))

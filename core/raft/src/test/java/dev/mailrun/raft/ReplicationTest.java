@@ -27,7 +27,7 @@ class ReplicationTest {
     group.runUntilIdle();
 
     assertThat(leader.getCommittedCommands()).containsExactly("a");
-    assertThat(leader.node.getDurableIndex()).isLessThan(leader.node.getCommitIndex());
+    assertThat(leader.node.getLoggedIndex()).isLessThan(leader.node.getCommitIndex());
   }
 
   @Test

@@ -29,6 +29,8 @@ final class TestReplica implements RaftHost {
 
   private final TestGroup group;
   private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
+  private PendingSync lastLoggedSync;
+  private DiskImage syncedDisk;
   private HardState hardState;
   private Membership baseMembership;
 
@@ -44,11 +46,13 @@ final class TestReplica implements RaftHost {
 
   void restart(DiskImage image) {
     disk = image;
+    syncedDisk = image;
     log = image.log().copy();
     hardState = image.hardState();
     baseMembership = image.baseMembership();
     checkedIndex = 0;
     pendingSyncs.clear();
+    lastLoggedSync = null;
     List<Entry> membershipEntries =
         log.getEntriesAfter(log.getBaseIndex()).stream()
             .filter(entry -> entry.type() == Entry.Type.MEMBERSHIP)
@@ -76,12 +80,29 @@ final class TestReplica implements RaftHost {
     pendingSyncs.add(new PendingSync(node.beginSync(), image));
   }
 
-  void completeSync() {
+  /** Makes the oldest write survive a restart, but not {@link #rollBackLoggedWrites}. */
+  void completeLogWrite() {
     PendingSync sync = pendingSyncs.poll();
     if (sync != null) {
       disk = sync.image();
+      lastLoggedSync = sync;
+      node.onLogged(sync.sequence());
+    }
+  }
+
+  void completeSync() {
+    PendingSync sync = lastLoggedSync == null ? pendingSyncs.poll() : lastLoggedSync;
+    lastLoggedSync = null;
+    if (sync != null) {
+      disk = sync.image();
+      syncedDisk = disk;
       node.onSynced(sync.sequence());
     }
+  }
+
+  /** Restarts as a trusted replica without the writes that were logged but not synced. */
+  void rollBackLoggedWrites() {
+    restart(syncedDisk);
   }
 
   void sync() {

@@ -168,6 +168,12 @@ public interface ReplicaManager {
   boolean confirmDisk();
 
   /**
+   * Applies the operator's statement that no volume or machine was restored. It changes only
+   * replicas in {@code DISK_STATE_UNCONFIRMED}.
+   */
+  void confirmRemount();
+
+  /**
    * Notes that this node belongs to a fork that has not resumed. If it started without a copy, its
    * members then count as unverified instead of lost, so that they can elect the copies of others.
    */

@@ -48,6 +48,32 @@ class MembershipTest {
   }
 
   @Test
+  void destroyedReplicaDoesNotKeepItsNodeFromBeingSpared() {
+    TestNode node = cluster.getNode(3);
+    moveReplica(3, 4);
+    assertThat(destroyReplica(3)).isTrue();
+    assertThat(cluster.runUntil(5_000, node.host::canGroupsSpareNode)).isTrue();
+
+    node.losePower();
+    node.start();
+    assertThat(cluster.runUntil(5_000, node.host::canGroupsSpareNode)).isTrue();
+  }
+
+  @Test
+  void learnerThatWasRemovedBeforeItsSnapshotDoesNotKeepItsNodeFromBeingSpared() {
+    TestNode node = cluster.getNode(4);
+    node.limitFreeBytes(1 << 20);
+    cluster.restartWithSnapshotLimits(1 << 20, 1 << 30);
+    cluster.requestOnLeader(GROUP_ID, host -> host.addLearner(GROUP_ID, node.id));
+    cluster.runFor(5_000);
+    assertThat(node.host.listReplicas()).isEmpty();
+    assertThat(node.host.canGroupsSpareNode()).isFalse();
+
+    cluster.requestOnLeader(GROUP_ID, host -> host.removeMember(GROUP_ID, node.id));
+    assertThat(cluster.runUntil(5_000, node.host::canGroupsSpareNode)).isTrue();
+  }
+
+  @Test
   void deadVoterIsReplaced() {
     cluster.getNode(3).kill();
     cluster.write(200);

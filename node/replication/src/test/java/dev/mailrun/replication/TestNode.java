@@ -50,6 +50,7 @@ public final class TestNode {
   boolean applyPaused;
   int executedCount;
   int walDelayMicros = 1_000;
+  public int stateFileDelayMicros = 1_000;
   int storeDelayMicros = 4_000;
   int flushDelayMicros = 50_000;
 
@@ -73,6 +74,7 @@ public final class TestNode {
         new HostExecutors(
             process.createExecutor(() -> walDelayMicros),
             background,
+            process.createExecutor(() -> stateFileDelayMicros),
             process.createExecutor(() -> storeDelayMicros),
             process.createExecutor(() -> flushDelayMicros),
             process.createExecutor(() -> 2_000),

@@ -175,7 +175,14 @@ public final class Node {
         new WorkerDiscovery(
             environment.loop(), environment.random(), member.getMessenger(), dispatcher);
     partitions.setWorkerSource(workerDiscovery::requestLeadersWorker);
-    backups = new BackupService(environment, member, partitions, client, this::openBackupSession);
+    backups =
+        new BackupService(
+            environment,
+            member,
+            partitions,
+            client,
+            this::openBackupSession,
+            this::getDiskVerifier);
   }
 
   /**
@@ -408,6 +415,7 @@ public final class Node {
             new HostExecutors(
                 storage.walWriter(),
                 storage.fileWriter(),
+                storage.stateFileSyncer(),
                 storage.storeWriter(),
                 storage.storeFlusher(),
                 storage.scanner(),

@@ -158,6 +158,7 @@ public final class NodeProcess implements AutoCloseable {
         StateDirectory.open(settings.stateDirectory(), settings.dataDirectory()),
         store,
         createExecutor("mailrun-wal"),
+        createExecutor("mailrun-state-file"),
         startBackgroundExecutor(STORE_THREAD, 1),
         createExecutor("mailrun-flush"),
         startBackgroundExecutor(FILES_THREAD, 1),

@@ -224,6 +224,7 @@ public final class WarmUp {
             executor,
             executor,
             executor,
+            executor,
             executor),
         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
         completedRunCount::completeExceptionally);

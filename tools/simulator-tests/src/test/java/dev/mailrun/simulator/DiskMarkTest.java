@@ -183,13 +183,38 @@ class DiskMarkTest {
         .containsExactlyInAnyOrder(
             DiskState.DISK_STATE_UNCONFIRMED, DiskState.DISK_STATE_OK, DiskState.DISK_STATE_OK);
     assertThat(node.getMember().findUnreadyCause())
-        .contains(node.toString(), "mailrun confirm-disk");
+        .contains(node.toString(), "mailrun cluster confirm-disks");
 
     node.confirmDisk();
     runSeconds(4);
 
     assertThat(node.getMember().findUnreadyCause()).isNull();
     assertThat(queryDiskStates(node)).containsOnly(DiskState.DISK_STATE_OK);
+  }
+
+  @Test
+  void oneCommandEndsTheWaitOfAllNodesAfterAPowerLossOfTheWholeSite() {
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::losePower);
+    nodes.forEach(SimulatedNode::losePower);
+    List<SimulatedNode> returningNodes = nodes.subList(0, 2);
+    returningNodes.forEach(SimulatedNode::start);
+    runSeconds(10);
+    assertThat(queryDiskStates(node))
+        .containsExactlyInAnyOrder(
+            DiskState.DISK_STATE_UNCONFIRMED,
+            DiskState.DISK_STATE_UNCONFIRMED,
+            DiskState.DISK_STATE_OK);
+
+    List<AdminResponse> responses = new ArrayList<>();
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getConfirmDisksBuilder();
+    simulation.cluster.executeAdminRequest(node, request.build(), responses::add);
+    runSeconds(7);
+
+    assertThat(returningNodes).allMatch(SimulatedNode::isReady);
+    assertThat(responses.getFirst().getStatus().getControllerAvailable()).isTrue();
+    assertThat(responses.getFirst().getStatus().getNodesList())
+        .allMatch(status -> status.getDiskState() == DiskState.DISK_STATE_OK);
   }
 
   @Test

@@ -77,7 +77,8 @@ class IdleClientTest {
 
   @Test
   void doesNotContradictIntactVolumes() {
-    nodes.forEach(SimulatedNode::moveVolume);
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.forEach(SimulatedNode::moveStateFileToDataDisk);
     runMillis(12_000);
     nodes.forEach(SimulatedNode::start);
     runMillis(5_000);

@@ -1,5 +1,6 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.protocol.DiskState;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.simulator.cluster.NodeStorage;
@@ -33,14 +34,23 @@ final class RebootScenarios {
     remainingNodes = nodes.subList(minorityCount, nodes.size());
   }
 
-  /** Some or all other machines reboot. The workers may too, which leaves only the state files. */
+  /**
+   * Some or all other machines reboot, and the workers may too. A group may need the operator only
+   * if the workers and a quorum of its voters have rebooted.
+   */
   static void rebootBesideDeadNode(Simulation simulation) {
     var scenario = startUnderLoad(simulation);
     List<SimulatedNode> nodes = scenario.remainingNodes;
     scenario.runFor(0, 2_000);
-    nodes.subList(0, simulation.random.nextInt(nodes.size()) + 1).forEach(SimulatedNode::losePower);
+    int rebootCount = simulation.random.nextInt(nodes.size()) + 1;
+    nodes.subList(0, rebootCount).forEach(SimulatedNode::losePower);
     if (simulation.random.nextBoolean()) {
       simulation.cluster.getWorkers().forEach(SimulatedWorker::losePower);
+      if (rebootCount > simulation.cluster.getShape().replicationFactor() / 2) {
+        nodes.forEach(SimulatedNode::start);
+        simulation.scheduler.runFor(SERVICE_TIMEOUT);
+        scenario.confirmDisks();
+      }
     }
     scenario.restartAndExpectService();
   }
@@ -85,7 +95,11 @@ final class RebootScenarios {
     if (nodes.size() < simulation.cluster.getShape().replicationFactor()) {
       scenario.requireNoLeader();
     }
-    nodes.forEach(SimulatedNode::confirmDisk);
+    if (simulation.random.nextBoolean()) {
+      nodes.forEach(SimulatedNode::confirmDisk);
+    } else {
+      scenario.confirmDisks();
+    }
     planWorkloads(simulation);
     scenario.restartAndExpectService();
   }
@@ -161,6 +175,13 @@ final class RebootScenarios {
         throw new Violation("verification", "a client contradicts the intact disk of " + node);
       }
     }
+  }
+
+  /** Runs {@code mailrun cluster confirm-disks}. */
+  private void confirmDisks() {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getConfirmDisksBuilder();
+    simulation.cluster.executeAdminRequest(remainingNodes.getFirst(), request.build(), _ -> {});
   }
 
   private void requireNoLeader() {

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Activate.class,
       ClusterCommand.Remove.class,
       ClusterCommand.CorrectTime.class,
+      ClusterCommand.ConfirmDisks.class,
       ClusterCommand.Recover.class
     })
 public final class ClusterCommand {
@@ -153,6 +154,19 @@ public final class ClusterCommand {
     @Override
     JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
       return client.call(ApiRequest.of("POST", "v1", "cluster", "correct-time"));
+    }
+  }
+
+  @Command(
+      name = "confirm-disks",
+      description = "Confirm that no volume or machine of the running nodes was restored.",
+      footer =
+          "%nEvery disk in the state 'unconfirmed' then counts toward a majority. If a node runs on"
+              + " a snapshot after which it has served, acknowledged sends would be lost.")
+  static final class ConfirmDisks extends StatusCommand {
+    @Override
+    JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+      return client.call(ApiRequest.of("POST", "v1", "cluster", "confirm-disks"));
     }
   }
 

@@ -61,6 +61,7 @@ final class AdminService implements ClusterAdmin {
       case STATUS, SET_INTENT ->
           forwardToController(request, response -> onResponse.accept(addTimeStatus(response)));
       case CORRECT_TIME -> correctTime(onResponse);
+      case CONFIRM_DISKS -> confirmDisks(request, onResponse);
       case CHANGE_SETTINGS ->
           new SettingsChange(context.environment().loop(), this::forwardToController, onResponse)
               .start(request.getChangeSettings().getChanges());
@@ -80,6 +81,9 @@ final class AdminService implements ClusterAdmin {
       new ControllerCommands(controller, onReply).executeAdminRequest(call.getAdmin());
     } else if (controller != null && call.hasReplacePartitionId()) {
       new ControllerCommands(controller, onReply).replacePartition(call, senderId);
+    } else if (call.hasConfirmDisks()) {
+      context.replicas().confirmRemount();
+      onReply.accept(Reply.newBuilder().setDisksConfirmed(true));
     } else if (call.hasListPositions()) {
       forkElections.answerPoll(call.getListPositions(), onReply);
     } else {
@@ -100,6 +104,18 @@ final class AdminService implements ClusterAdmin {
               .setBaseRevision(response.getStatus().getSettings().getRevision());
           forwardToController(call.build(), onResponse);
         });
+  }
+
+  /** The controllers may be among the replicas that wait, so this node calls each node itself. */
+  private void confirmDisks(AdminRequest request, Consumer<AdminResponse> onResponse) {
+    calls.sendToAll(
+        context.getTopology().getMap().getNodesList().stream().map(NodeInfo::getId).toList(),
+        _ -> Call.newBuilder().setConfirmDisks(request.getConfirmDisks()),
+        PROBE_TIMEOUT,
+        _ ->
+            execute(
+                AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()).build(),
+                onResponse));
   }
 
   /** Without a majority of wall clocks that agree, the new epoch would have no time. */

@@ -34,9 +34,6 @@ public final class DiskMonitor {
 
   /** Returns the cause of a wait and its remedy, or "" if {@code state} is no wait. */
   public static String describeWait(DiskState state, String nodeName) {
-    String confirmation =
-        "Start the other replicas, or run 'mailrun confirm-disk --data-dir DIR' on %1$s if the"
-            + " directory is its latest state";
     String text =
         switch (state) {
           case DISK_STATE_OK, UNRECOGNIZED -> "";
@@ -44,8 +41,12 @@ public final class DiskMonitor {
               "The disk of %1$s was mounted again. It is verified once a peer has answered and"
                   + " disk-verification-timeout has passed";
           case DISK_STATE_UNCONFIRMED ->
-              "The disk of %1$s was mounted again, and may be a restored volume. " + confirmation;
-          case DISK_STATE_COPIED -> "The data directory of %1$s is a copy. " + confirmation;
+              "The disk of %1$s was mounted again, and no process that kept running can confirm"
+                  + " that it was not restored. Start the other replicas, or run 'mailrun cluster"
+                  + " confirm-disks' if no volume or machine was restored";
+          case DISK_STATE_COPIED ->
+              "The data directory of %1$s is a copy. Start the other replicas, or run 'mailrun"
+                  + " confirm-disk --data-dir DIR' on %1$s if the directory is its latest state";
           case DISK_STATE_LOST ->
               "The disk of %1$s has lost data. Start the other replicas, or run 'mailrun cluster"
                   + " recover' if a majority is lost";

@@ -255,13 +255,13 @@ public final class Applier implements Replica {
     return appliedIndex < Math.min(getExecutionLimit(), getApplicableIndex());
   }
 
-  /** Only synced entries are applied, so the store is never ahead of the log. */
+  /** Only logged entries are applied, so the store is never ahead of the log. */
   private long getApplicableIndex() {
     if (applyingWholeLog && !closed) {
       return Math.min(log.getLastIndex(), splitIndex - 1);
     }
     RaftNode raft = group.getRaft();
-    return closed || raft == null ? 0 : Math.min(raft.getCommitIndex(), raft.getDurableIndex());
+    return closed || raft == null ? 0 : Math.min(raft.getCommitIndex(), raft.getLoggedIndex());
   }
 
   private long getExecutionLimit() {

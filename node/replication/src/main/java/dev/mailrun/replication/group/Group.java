@@ -59,6 +59,9 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
   /** Whether the log was damaged, copied or forked when the process started. */
   public boolean hasUnverifiedLog;
 
+  /** Whether a leader, or another voter that is not suspect, has contacted this process. */
+  public boolean hasMetTrustedVoter;
+
   /** The version of the configuration that removed the member, or 0. */
   public long removedVersion;
 
@@ -75,11 +78,13 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
   private @Nullable Applier applier;
   private @Nullable Runnable onRaftStarted;
   private @Nullable Runnable onIntactSlotsSynced;
+  private @Nullable Write lastWrite;
   private boolean restartPending;
   private boolean electable;
   private int reportedLeaderId;
   private int lastKnownLeaderId;
   private long leaderCommitIndex;
+  private long silentTicks;
 
   /** The last index that the store covers, and the last one that it covers durably. */
   private long storedIndex;
@@ -139,6 +144,19 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
   /** Returns whether this leader sends entries to {@code nodeId} as it appends them. */
   public boolean isFollowerCurrent(int nodeId) {
     return ReplicaStatuses.isCaughtUp(this, nodeId) && getMaxSendIndex(nodeId) == Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether the member has no keys, and no leader or candidate has addressed it for an
+   * election timeout. It was destroyed, or was removed from its group before its snapshot arrived.
+   */
+  public boolean isUnused() {
+    return slots == null && !busy && silentTicks > context.settings.raft().maxElectionTicks();
+  }
+
+  /** Notes a message that treats this stateless member as part of the group. */
+  public void recordContact() {
+    silentTicks = 0;
   }
 
   /** Returns the number of forced recoveries that the member has seen. */
@@ -351,14 +369,22 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
         log.findEntries(Entry.Type.MEMBERSHIP, commitIndex, lastIndex));
   }
 
-  /** Adds the member's writes to {@code batch}, and returns what to run once it is durable. */
-  Runnable writeTo(RecordBatch batch) {
+  /** Adds the member's writes to {@code batch}. */
+  Write writeTo(RecordBatch batch) {
     observeRaft();
     durable.writeTo(batch);
-    RaftNode writer = raft;
-    long sequence = writer == null ? 0 : writer.beginSync();
-    boolean syncsIntactSlots = durable.hasUnsyncedIntactSlots();
-    return () -> {
+    lastWrite = new Write();
+    return lastWrite;
+  }
+
+  /** The member's records in one batch of the write-ahead log. */
+  final class Write {
+    private final @Nullable RaftNode writer = raft;
+    private final long sequence = writer == null ? 0 : writer.beginSync();
+    private final boolean syncsIntactSlots = durable.hasUnsyncedIntactSlots();
+
+    /** The batch is in the log. No later batch has begun. */
+    void onLogged(boolean awaitsStateFile) {
       if (syncsIntactSlots) {
         durable.onIntactSlotsSynced();
         Runnable action = onIntactSlotsSynced;
@@ -367,12 +393,21 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
           action.run();
         }
       }
+      if (!awaitsStateFile) {
+        onSynced();
+      } else if (writer != null && writer.equals(raft)) {
+        writer.onLogged(sequence);
+      }
+    }
+
+    /** The batch is in the log, and the state file has its mark if that is required. */
+    void onSynced() {
       if (writer != null && writer.equals(raft)) {
         writer.onSynced(sequence);
-      } else if (restartPending && !durable.isDirty()) {
+      } else if (restartPending && !durable.isDirty() && equals(lastWrite)) {
         startRaft();
       }
-    };
+    }
   }
 
   /** Takes over the core's commit index and leader. */
@@ -394,6 +429,7 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
   }
 
   public void tick() {
+    silentTicks = slots == null ? silentTicks + 1 : 0;
     loader.tick();
     retainedCheckpoints.releaseUpTo(
         context.checkpointFiles.isDiskSpaceLow() ? Long.MAX_VALUE : log.getBaseIndex());
@@ -487,6 +523,9 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
     wire.setToLearner(leader != null && leader.getMembership().learners().contains(nodeId));
     if (wire.hasHeartbeat()) {
       wire.getHeartbeatBuilder().setMinAppliedIndex(checkpointSender.getMinAppliedIndex());
+    }
+    if (wire.hasVoteRequest()) {
+      wire.getVoteRequestBuilder().setTrusted(!durable.isSuspect());
     }
     if (wire.hasHeartbeat() || wire.hasVoteRequest()) {
       wire.setOutline(requireNonNull(applier).getOutline());

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +23,10 @@ import org.slf4j.LoggerFactory;
  * Decides when the replicas of a remounted disk count again without a leader's help.
  *
  * <p>Until the timeout they count as lost, so that the holders of later marks can connect before a
- * quorum of old disks elects a leader. After it they are trusted if some holder has confirmed the
- * disk. Otherwise they stay unverified, and count only in a unanimous election.
+ * quorum of old disks elects a leader. After it they are trusted if a process that kept running has
+ * confirmed the disk. Machines may be restored together with their state files, so a state file
+ * confirms only the replicas that have met a trusted voter. The others stay unverified, and count
+ * only in a unanimous election. Without a state file they go on counting as lost.
  */
 public final class DiskVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(DiskVerifier.class);
@@ -43,6 +46,7 @@ public final class DiskVerifier {
 
   private boolean timedOut;
   private boolean peerProbeFailing;
+  private boolean awaitingBackupMark;
   private long lateMarkCount;
 
   DiskVerifier(HostContext context, GroupTable groups) {
@@ -85,6 +89,15 @@ public final class DiskVerifier {
     updateAwaitingEvidence();
     context.requestTurn();
     return getDiskState() != DiskState.DISK_STATE_LOST;
+  }
+
+  void confirmRemount() {
+    if (streamReplicas().anyMatch(g -> getDiskState(g) == DiskState.DISK_STATE_UNCONFIRMED)) {
+      LOG.info("The operator has confirmed that node {} was not restored", context.nodeId);
+      trustRemountedGroups();
+      updateAwaitingEvidence();
+      context.requestTurn();
+    }
   }
 
   /** Returns the marks that clients should hold, by node ID. */
@@ -132,6 +145,22 @@ public final class DiskVerifier {
     }
   }
 
+  /** Announces a call of {@link #onBackupMark}, for which an unconfirmed disk waits. */
+  public void expectBackupMark() {
+    awaitingBackupMark = true;
+  }
+
+  /** Handles this node's mark in the backup location, or null if that has none or has failed. */
+  public void onBackupMark(@Nullable SyncMark mark) {
+    awaitingBackupMark = false;
+    if (mark != null
+        && mark.getIncarnationId() != ledger.getOwnMark().getIncarnationId()
+        && !ledger.accountsFor(mark)) {
+      onLaterMark(mark, "the backup location");
+      context.requestTurn();
+    }
+  }
+
   /** Handles a mark that the disk does not account for. */
   void onLaterMark(SyncMark mark, String holder) {
     verification.setRolledBack(verification.isRolledBack() || !ledger.isLossKnown());
@@ -140,6 +169,7 @@ public final class DiskVerifier {
 
   void onDataLost(long lostGeneration, String witness) {
     context.peers.holdUntilSynced();
+    context.peers.diskConfirmed = false;
     if (ledger.recordLoss(lostGeneration)) {
       LOG.warn("Node {} lost data that {} knows it had synced", context.nodeId, witness);
       groups.values().forEach(Group::markLost);
@@ -172,8 +202,11 @@ public final class DiskVerifier {
     if (isConnected && !peerProbeFailing) {
       elapsedTime = elapsedTime.plus(context.settings.tickInterval());
     }
+    // A first request to an object store is slow, but one that is down must not stop the cluster.
+    Duration timeout =
+        settings.timeout().multipliedBy(awaitingBackupMark && !isConfirmed() ? 2 : 1);
     timedOut =
-        elapsedTime.compareTo(settings.timeout()) >= 0
+        elapsedTime.compareTo(timeout) >= 0
             && (!isOnlyVoter || elapsedTime.compareTo(UNKNOWN_PEER_TIMEOUT) >= 0);
   }
 
@@ -186,7 +219,7 @@ public final class DiskVerifier {
       case PASSED -> true;
       case FAILED -> false;
       case INCOMPLETE ->
-          isConfirmed()
+          (isConfirmed() || isConfirmedByStateFile())
               && groups.values().stream()
                   .filter(Group::mayHaveUnknownVoters)
                   .allMatch(group -> group.getRecoveryEpoch() > 0);
@@ -197,34 +230,56 @@ public final class DiskVerifier {
     return verification.isConfirmed() && settings.acceptsConfirmations();
   }
 
+  private boolean isConfirmedByStateFile() {
+    return verification.isConfirmedByStateFile() && settings.acceptsConfirmations();
+  }
+
   private void endVerificationIfDecided() {
-    if (isConfirmed()) {
+    if (isConfirmedByStateFile()) {
+      streamRemountedGroups().filter(g -> g.hasMetTrustedVoter).forEach(Group::confirmIntact);
+    }
+    boolean isAwaited = streamReplicas().anyMatch(group -> group.durable.isRemounted());
+    if (isConfirmed() || (isConfirmedByStateFile() && !isAwaited)) {
       LOG.info("The disk of node {} is verified", context.nodeId);
-      ledger.recordVerification();
-      groups.values().stream().filter(g -> g.durable.isRemounted()).forEach(Group::confirmIntact);
-    } else if (streamReplicas().noneMatch(group -> group.durable.isRemounted())) {
+      context.peers.diskConfirmed = isConfirmed();
+      trustRemountedGroups();
+    } else if (!isAwaited) {
       // Leaders have verified every replica. The doubt about members without state remains, and
       // the confirmation of a later mount must not end it.
       verification.end();
-      groups.values().stream()
-          .filter(group -> group.durable.isRemounted())
-          .forEach(group -> group.durable.setTrust(Trust.UNVERIFIED));
+      streamRemountedGroups().forEach(group -> group.durable.setTrust(Trust.UNVERIFIED));
     }
+  }
+
+  /** Includes the replicas that a leader has verified, whose children would be unverified. */
+  private void trustRemountedGroups() {
+    ledger.recordVerification();
+    groups.values().stream()
+        .filter(group -> group.durable.getTrust() != Trust.LOST)
+        .forEach(Group::confirmIntact);
   }
 
   /**
    * Volumes are often restored together, so a peer's rollback casts doubt on an unconfirmed disk.
+   * So does a missing state file, which is all that a restore onto a new machine may leave.
    */
   void updateAwaitingEvidence() {
     boolean isTimeoutRunning = verification.isPending() && !timedOut;
     context.peers.rollbackSuspected = isTimeoutRunning || verification.isRolledBack();
     boolean awaiting =
         isTimeoutRunning
-            || (verification.isPending() && context.peers.isRollbackOfAPeerSuspected());
+            || verification.isStateFileMissing()
+            || (verification.isPending()
+                && !isConfirmedByStateFile()
+                && context.peers.isRollbackOfAPeerSuspected());
     if (awaiting != context.awaitingEvidence) {
       context.awaitingEvidence = awaiting;
       groups.values().forEach(Group::updateAwaitingEvidence);
     }
+  }
+
+  private Stream<Group> streamRemountedGroups() {
+    return groups.values().stream().filter(group -> group.durable.isRemounted());
   }
 
   private Stream<Group> streamReplicas() {

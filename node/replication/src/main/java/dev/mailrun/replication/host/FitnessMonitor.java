@@ -289,9 +289,13 @@ final class FitnessMonitor {
     }
   }
 
-  /** Returns whether every group has at least two other voters, all of which are fit. */
+  /**
+   * Returns whether every group that uses this node has at least two other voters, all of which are
+   * fit.
+   */
   boolean canGroupsSpareNode() {
     return groups.values().stream()
+        .filter(group -> !group.isUnused())
         .map(Group::getRaft)
         .allMatch(raft -> raft != null && canSpareNode(raft.getMembership().voters()));
   }

@@ -222,6 +222,7 @@ final class MessageRouter implements PeerMessenger.Receiver {
     if (message.hasAppend() || predatesRemoval) {
       return;
     }
+    group.recordContact();
     deliver(group, senderId, message);
     if (message.hasHeartbeat() && !group.busy) {
       context.peers.send(
@@ -230,7 +231,20 @@ final class MessageRouter implements PeerMessenger.Receiver {
     }
   }
 
+  /** A member without state knows no voters, and a candidate may have been removed long ago. */
+  private static boolean isFromTrustedVoter(Group group, int senderId, GroupMessage wire) {
+    if (wire.hasVoteRequest()) {
+      return wire.getVoteRequest().getTrusted()
+          && (group.getApplier() == null
+              || requireNonNull(group.getRaft()).getMembership().isVoter(senderId));
+    }
+    return wire.hasHeartbeat() || (wire.hasVoteReply() && !wire.getVoteReply().getSuspect());
+  }
+
   private void deliver(Group group, int senderId, GroupMessage wire) {
+    if (!group.hasMetTrustedVoter) {
+      group.hasMetTrustedVoter = isFromTrustedVoter(group, senderId, wire);
+    }
     if (wire.hasHeartbeatReply()) {
       GroupMessage.HeartbeatReply reply = wire.getHeartbeatReply();
       group.handover.onHeartbeatReply(

@@ -216,7 +216,7 @@ public final class ReplicaHost implements ReplicaManager {
     context.environment.loop().schedule(tickNanos, this::tick);
 
     diskVerifier.tick();
-    writer.syncStateFileIfDue();
+    writer.tick();
     for (Group group : groups.values()) {
       group.tick();
       publishMark(group);
@@ -524,6 +524,11 @@ public final class ReplicaHost implements ReplicaManager {
   @Override
   public boolean confirmDisk() {
     return diskVerifier.confirmDisk();
+  }
+
+  @Override
+  public void confirmRemount() {
+    diskVerifier.confirmRemount();
   }
 
   public DiskVerifier getDiskVerifier() {

@@ -20,6 +20,9 @@ public final class MessageCodec {
               GroupMessage.AppendAccepted.newBuilder()
                   .setMatchIndex(reply.matchIndex())
                   .setRecoveryId(reply.recoveryId()));
+      case Message.AppendLogged reply ->
+          wire.setAppendLogged(
+              GroupMessage.AppendLogged.newBuilder().setMatchIndex(reply.matchIndex()));
       case Message.AppendRejected reply ->
           wire.setAppendRejected(
               GroupMessage.AppendRejected.newBuilder()
@@ -79,6 +82,7 @@ public final class MessageCodec {
         var reply = wire.getAppendAccepted();
         yield new Message.AppendAccepted(term, reply.getMatchIndex(), reply.getRecoveryId());
       }
+      case APPEND_LOGGED -> new Message.AppendLogged(term, wire.getAppendLogged().getMatchIndex());
       case APPEND_REJECTED -> {
         var reply = wire.getAppendRejected();
         yield new Message.AppendRejected(

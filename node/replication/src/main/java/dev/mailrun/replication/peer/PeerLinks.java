@@ -37,23 +37,19 @@ public final class PeerLinks {
   /** A longer interval between two ticks is a pause, in which a peer could have run unnoticed. */
   private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * While a group has writes, its voters send each other their marks in every tick. This allows for
-   * the phases of two nodes' ticks, and for one late batch.
-   */
-  private static final int MAX_ECHO_INTERVAL_TICKS = 3;
-
   private static final class Link {
     final List<GroupMessage> messages = new ArrayList<>();
     @Nullable SyncMark verifiedMark;
+
+    /** The mark of an earlier incarnation of this node that the peer held, until it is offered. */
+    @Nullable SyncMark earlierMark;
+
     boolean due;
     boolean handshakePending;
     boolean heardFrom;
     boolean diskNearlyFull;
     long admittedTick = Long.MIN_VALUE;
     long sentPosition = -1;
-    long echoedPosition = -1;
-    long echoTick = Long.MIN_VALUE;
   }
 
   public final IncarnationLedger ledger;
@@ -64,6 +60,9 @@ public final class PeerLinks {
 
   /** The value of {@code PeerBatch.rollback_suspected}. */
   public boolean rollbackSuspected;
+
+  /** The value of {@code PeerBatch.sender_confirmed}. */
+  public boolean diskConfirmed;
 
   private final PeerMessenger messenger;
   private final Map<Integer, Link> links = new TreeMap<>();
@@ -200,13 +199,20 @@ public final class PeerLinks {
         ledger.offerConfirmation(ownMark, "node " + nodeId);
       }
       link.verifiedMark = ownMark;
+      link.earlierMark = ownMark;
       markDue(nodeId);
+    }
+    // No client uses every node of a large cluster, so its evidence must spread.
+    if (batch.getSenderConfirmed()
+        && link.earlierMark != null
+        && ledger.verification.isConfirmedByStateFile()) {
+      ledger.offerConfirmation(link.earlierMark, "the state file and node " + nodeId);
+      link.earlierMark = null;
     }
     boolean admitted = ledger.acceptSender(nodeId, batch) && addressedToCurrent;
     link.heardFrom = true;
     if (admitted) {
       link.admittedTick = tickCount;
-      recordEcho(link, ownMark.getPosition());
     }
     if (batch.getRollbackSuspected()) {
       suspicionTicksByNodeId.put(nodeId, tickCount);
@@ -228,20 +234,6 @@ public final class PeerLinks {
       markDue(nodeId);
     }
     return admitted && !isAwaitingWitness();
-  }
-
-  /** A peer that sends but does not receive repeats an outdated {@code position}. */
-  private void recordEcho(Link link, long position) {
-    if (position > link.echoedPosition || position == ledger.getOwnMark().getPosition()) {
-      link.echoedPosition = position;
-      link.echoTick = tickCount;
-    }
-  }
-
-  /** Returns whether a peer has recently echoed a new or the current mark of this node. */
-  public boolean isReceivingMarks(int nodeId) {
-    Link link = links.get(nodeId);
-    return link != null && link.echoTick >= tickCount - MAX_ECHO_INTERVAL_TICKS;
   }
 
   /** Without the wait, the first peer to answer could complete an election with a stale disk. */
@@ -274,6 +266,7 @@ public final class PeerLinks {
             .setAwaited(awaited)
             .setDiskNearlyFull(diskNearlyFull)
             .setRollbackSuspected(rollbackSuspected)
+            .setSenderConfirmed(diskConfirmed)
             .setReceiverUninterrupted(link.admittedTick > pauseEndTick);
     SyncMark peerMark = ledger.getPeerMark(nodeId);
     if (peerMark != null) {

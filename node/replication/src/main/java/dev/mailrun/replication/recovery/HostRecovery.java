@@ -130,22 +130,25 @@ public final class HostRecovery {
     } else {
       if (groups.values().stream().anyMatch(DurableGroupState::isRemounted)) {
         ledger.verification.beginWithoutRecord();
-      } else if (directory.getOrigin() == Origin.REMOUNTED && !ledger.verification.isConfirmed()) {
+      } else if (directory.getOrigin() == Origin.REMOUNTED) {
         // No replica depends on the verification of an earlier mount, which the last process would
         // have ended at its timeout. Left pending, it would bar that process's marks from
         // confirming this mount.
-        ledger.verification.end();
+        if (ledger.verification.isConfirmed() || ledger.verification.isConfirmedByStateFile()) {
+          ledger.recordVerification();
+        } else {
+          ledger.verification.end();
+        }
       }
       if (directory.getOrigin() == Origin.REMOUNTED && witnessed == null) {
-        beginVerification(ledger);
-        evidence.offerConfirmations();
+        beginVerification(ledger, evidence);
       }
     }
   }
 
-  private void beginVerification(IncarnationLedger ledger) {
+  private void beginVerification(IncarnationLedger ledger, StateFileEvidence evidence) {
     LOG.info("The disk of node {} was mounted again, so it may be a restored volume", nodeId);
-    ledger.recordRemount();
+    ledger.recordRemount(evidence.judgeRemount());
     groups.values().forEach(group -> group.lowerTrust(Trust.UNVERIFIED));
   }
 

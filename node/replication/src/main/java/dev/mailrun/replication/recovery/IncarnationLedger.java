@@ -6,6 +6,7 @@ import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.replication.proto.NodeRecord;
 import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.replication.proto.PeerMark;
+import dev.mailrun.replication.proto.StateFileVerdict;
 import dev.mailrun.replication.proto.SyncMark;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -141,7 +142,7 @@ public final class IncarnationLedger {
     return mark.getGeneration() < oldest.getGeneration() || contains(mark);
   }
 
-  private boolean contains(SyncMark mark) {
+  boolean contains(SyncMark mark) {
     return earlierIncarnations.stream()
         .anyMatch(
             own ->
@@ -184,8 +185,8 @@ public final class IncarnationLedger {
   }
 
   /** Notes that the disk is on a new mount, and so may have been rolled back. */
-  void recordRemount() {
-    verification.begin(current.getPosition(), unverified);
+  void recordRemount(StateFileVerdict verdict) {
+    verification.begin(current.getPosition(), unverified, verdict);
     unverified = true;
   }
 
@@ -196,7 +197,7 @@ public final class IncarnationLedger {
 
   /** Ends the doubt about the last mounts, but not one that an earlier mount has left. */
   public void recordVerification() {
-    unverified = verification.wasUnverified();
+    unverified = verification.isPending() ? verification.wasUnverified() : unverified;
     verification.end();
   }
 

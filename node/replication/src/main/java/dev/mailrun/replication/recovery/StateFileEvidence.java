@@ -3,6 +3,7 @@ package dev.mailrun.replication.recovery;
 import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.NodeRecord;
 import dev.mailrun.replication.proto.StateFileLineage;
+import dev.mailrun.replication.proto.StateFileVerdict;
 import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.storage.directory.DataDirectory.Origin;
 import dev.mailrun.storage.directory.StateFile;
@@ -72,11 +73,26 @@ final class StateFileEvidence {
         && ancestors.stream().noneMatch(mark -> mark.getIncarnationId() == last.getIncarnationId());
   }
 
-  void offerConfirmations() {
-    stateFile.listInitialContents().stream()
-        .filter(StateFile.Contents::isOnOtherDevice)
-        .forEach(
-            file -> ledger.offerConfirmation(Records.decodeMark(file.mark()), "the state file"));
+  /** Returns what the files say in favor of a remounted disk. */
+  StateFileVerdict judgeRemount() {
+    List<StateFile.Contents> files = stateFile.listInitialContents();
+    if (files.stream().anyMatch(this::confirmsDisk)) {
+      return StateFileVerdict.STATE_FILE_VERDICT_CONFIRMS;
+    }
+    // Releases without recent_position wrote no state file.
+    if (!stateFile.isUsable() || stored == null || !stored.hasRecentPosition()) {
+      return StateFileVerdict.STATE_FILE_VERDICT_NONE;
+    }
+    long lastIncarnationId = stored.getIncarnationsList().getLast().getIncarnationId();
+    return files.stream().anyMatch(file -> file.mark().incarnationId() == lastIncarnationId)
+        ? StateFileVerdict.STATE_FILE_VERDICT_NONE
+        : StateFileVerdict.STATE_FILE_VERDICT_MISSING;
+  }
+
+  private boolean confirmsDisk(StateFile.Contents file) {
+    return file.isOnOtherDevice()
+        && ledger.contains(Records.decodeMark(file.mark()))
+        && ledger.verification.isRecent(file.mark().position());
   }
 
   /** Durably replaces this path's file with the lineage and the mark of this process. */

@@ -1,7 +1,11 @@
 package dev.mailrun.replication.recovery;
 
+import static dev.mailrun.replication.proto.StateFileVerdict.STATE_FILE_VERDICT_CONFIRMS;
+import static dev.mailrun.replication.proto.StateFileVerdict.STATE_FILE_VERDICT_MISSING;
+
 import dev.mailrun.replication.proto.NodeRecord;
 import dev.mailrun.replication.proto.PendingVerification;
+import dev.mailrun.replication.proto.StateFileVerdict;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +41,26 @@ public final class VerificationState {
     }
   }
 
-  /** Notes a new mount of a log that ends at {@code endPosition}. An earlier doubt stays. */
-  void begin(long endPosition, boolean wasUnverified) {
+  /**
+   * Notes a new mount of a log that ends at {@code endPosition}. An earlier doubt stays: a state
+   * file has recorded the doubtful process, so it only renews a confirmation.
+   */
+  void begin(long endPosition, boolean wasUnverified, StateFileVerdict verdict) {
     PendingVerification.Builder next =
         pending == null
             ? PendingVerification.newBuilder().setWasUnverified(wasUnverified)
             : pending.toBuilder();
-    if (pending == null || pending.getConfirmed()) {
-      next.setMaxPosition(endPosition);
+    if (pending == null || isConfirmed()) {
+      next.setMaxPosition(endPosition).setStateFile(verdict);
+    } else if (isConfirmedByStateFile() || verdict == STATE_FILE_VERDICT_MISSING) {
+      next.setStateFile(verdict);
     }
     pending = next.setMinPosition(recentPosition).setConfirmed(false).build();
+  }
+
+  /** Returns whether a mark at {@code position} is from the last seconds of the stored log. */
+  boolean isRecent(long position) {
+    return position >= recentPosition;
   }
 
   /** Notes a doubt about a mount of which the log has no record, so that no mark can end it. */
@@ -60,8 +74,18 @@ public final class VerificationState {
     return pending != null;
   }
 
+  /** Returns whether a process that did not restart with the node has confirmed the disk. */
   public boolean isConfirmed() {
     return pending != null && pending.getConfirmed();
+  }
+
+  /** A whole machine can be restored with its state file, so this is the weaker confirmation. */
+  public boolean isConfirmedByStateFile() {
+    return pending != null && pending.getStateFile() == STATE_FILE_VERDICT_CONFIRMS;
+  }
+
+  public boolean isStateFileMissing() {
+    return pending != null && pending.getStateFile() == STATE_FILE_VERDICT_MISSING;
   }
 
   boolean wasUnverified() {

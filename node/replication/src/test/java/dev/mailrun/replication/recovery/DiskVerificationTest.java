@@ -30,9 +30,6 @@ class DiskVerificationTest {
   /** The timeout and an election. */
   private static final int SERVICE_MILLIS = 3_000;
 
-  /** The time in which a node notices that a voter receives no marks. */
-  private static final int DETECTION_MILLIS = 500;
-
   private static final int WAIT_MILLIS = 10_000;
 
   private final TestCluster cluster = TestCluster.createWithGroup(2, 3);
@@ -46,17 +43,123 @@ class DiskVerificationTest {
     cluster.runFor(300);
   }
 
-  @Test
-  void stateFilesVerifyTwoNodesAfterAPowerLossOfAll() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void clientOfOneNodeVerifiesTwoNodesAfterAPowerLossOfAll(int nodeId) {
+    cluster.write(100);
+    SyncMark mark = getMark(cluster.getNode(nodeId));
+    cluster.nodes.forEach(TestNode::losePower);
+    second.start();
+    third.start();
+    cluster.getNode(nodeId).host.getDiskVerifier().onClientMark(mark, true);
+
+    assertThat(cluster.tryWrite(1_900)).as("progress before the timeout").isFalse();
+    assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_VERIFYING);
+    assertThat(cluster.tryWrite(1_600)).isTrue();
+    assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_OK);
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedQuorumWaitsForTheMissingVoterOrTheOperator(boolean returns) {
     cluster.write(100);
     cluster.nodes.forEach(TestNode::losePower);
     second.start();
     third.start();
+    verifyWait();
 
-    assertThat(cluster.tryWrite(1_900)).as("progress before the timeout").isFalse();
-    assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_VERIFYING);
+    if (returns) {
+      first.start();
+    } else {
+      List.of(second, third).forEach(node -> node.host.confirmRemount());
+    }
+    assertThat(cluster.tryWrite(returns ? 4_000 : 1_500)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stateFileVerifiesADiskBesideARestartedPeer(boolean hasLongerLog) {
+    cluster.isolate(hasLongerLog ? third.id : second.id);
+    cluster.write(5);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.heal();
+    second.losePower();
+    second.start();
+    third.start();
+
+    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  /** Node 4 is no voter of the first group, and node 1 stays down. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientOfAnotherGroupVerifiesARebootedQuorum(boolean hasClient) {
+    TestCluster large = new TestCluster(1, 4);
+    large.nodes.forEach(node -> node.witnessDisk = null);
+    large.bootstrap(GROUP_ID, new SlotRange(0, 1), List.of(1, 2, 3));
+    large.bootstrap(GROUP_ID + 1, new SlotRange(1, SlotRange.ALL.endSlot()), List.of(2, 3, 4));
+    large.writeToSlot(0, 5);
+    large.writeToSlot(1, 5);
+    large.runFor(500);
+    SyncMark mark = getMark(large.getNode(4));
+    large.nodes.forEach(TestNode::losePower);
+    large.nodes.subList(1, 4).forEach(TestNode::start);
+    large.getNode(4).host.getDiskVerifier().onClientMark(mark, hasClient);
+
+    assertThat(large.tryWrite(1, 5_000, () -> large.propose(0))).isEqualTo(hasClient);
+  }
+
+  @Test
+  void unconfirmedDisksWaitOneMoreTimeoutForASilentBackupLocation() {
+    cluster.nodes.forEach(TestNode::losePower);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.nodes.forEach(node -> node.host.getDiskVerifier().expectBackupMark());
+
+    assertThat(cluster.tryWrite(3_900)).isFalse();
     assertThat(cluster.tryWrite(1_100)).isTrue();
-    assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_OK);
+  }
+
+  @Test
+  void confirmationOfRemountsChangesNoCopiedLostOrVerifyingDisk() {
+    TestNode.Backup image = second.copyBlocks();
+    cluster.write(5);
+    cluster.nodes.forEach(TestNode::losePower);
+    first.replaceVolume(first.copyFiles());
+    second.replaceVolume(image);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.nodes.forEach(node -> node.host.confirmRemount());
+
+    assertThat(cluster.nodes)
+        .map(node -> node.host.getDiskState())
+        .containsExactly(DISK_STATE_COPIED, DISK_STATE_LOST, DISK_STATE_VERIFYING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movedVolumesOfAMajorityWaitForTheOperatorAlsoAfterAnotherStart(boolean reboots) {
+    cluster.nodes.forEach(DiskVerificationTest::moveVolume);
+    cluster.nodes.forEach(TestNode::start);
+    verifyWait();
+    cluster.nodes.forEach(reboots ? TestNode::losePower : TestNode::kill);
+    cluster.nodes.forEach(TestNode::start);
+    verifyWait();
+
+    cluster.nodes.forEach(node -> node.host.confirmRemount());
+    assertThat(cluster.tryWrite(1_500)).isTrue();
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void powerLossOfAllNodesNeedsNoOperatorIfTheStateFilesAreOnTheDataDisks() {
+    cluster.write(5);
+    cluster.nodes.forEach(TestNode::losePower);
+    cluster.nodes.forEach(node -> node.isStateOnOtherDevice = false);
+    cluster.nodes.forEach(TestNode::start);
+
+    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
     cluster.waitForConvergence();
   }
 
@@ -73,7 +176,8 @@ class DiskVerificationTest {
   @Test
   void unconfirmedDiskCountsInAUnanimousElectionAfterTheTimeout() {
     cluster.nodes.forEach(TestNode::kill);
-    moveVolume(second);
+    second.losePower();
+    second.isStateOnOtherDevice = false;
     third.emptyDisk();
     cluster.nodes.forEach(TestNode::start);
 
@@ -157,17 +261,22 @@ class DiskVerificationTest {
 
   /** The third node either is silent, or sends but receives nothing. */
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
-  void stateFileRevealsASnapshotOfAnyAgeWhileAVoterReceivesNoMarks(int nodeId, boolean sends) {
+  @CsvSource({
+    "1, false, 0", "2, false, 0", "1, true, 0", "2, true, 0",
+    "1, false, 500", "2, false, 500", "1, true, 500", "2, true, 500"
+  })
+  void stateFileRevealsASnapshotOfAnyAgeWhileAVoterReceivesNoMarks(
+      int nodeId, boolean sends, int silenceMillis) {
     restartNodes();
+    writeForHalfASecond();
+    cluster.nodes.forEach(node -> node.stateFileDelayMicros = 100_000);
     if (sends) {
       cluster.block(first.id, third.id);
       cluster.block(second.id, third.id);
     } else {
       cluster.isolate(third.id);
     }
-    cluster.write(1);
-    cluster.runFor(DETECTION_MILLIS);
+    cluster.runFor(silenceMillis);
     TestNode restoredNode = cluster.getNode(nodeId);
     restoreInPlaceAfterOneWrite(restoredNode, restoredNode.copyBlocks());
 
@@ -177,36 +286,69 @@ class DiskVerificationTest {
     cluster.waitForConvergence();
   }
 
-  /** The entry was synced before the silence was noticed, and is committed after that. */
   @Test
-  void stateFileIsSyncedWhenAVoterStopsReceivingMarks() {
+  void commitWaitsForAllVotersOrForTheStateFilesOfAQuorum() {
     restartNodes();
-    writeForHalfASecond();
-    cluster.isolate(third.id);
-    TestNode.Backup image = second.copyBlocks();
-    cluster.write(1);
-    cluster.runFor(DETECTION_MILLIS);
-    restoreInPlace(second, image);
+    cluster.nodes.forEach(node -> node.stateFileDelayMicros = 600_000);
+    assertThat(cluster.tryWrite(5, 50, () -> cluster.propose(0))).isTrue();
+    cluster.runFor(2_000);
 
-    assertThat(second.host.getDiskState()).isEqualTo(DISK_STATE_LOST);
+    cluster.isolate(findFollower().id);
+    assertThat(cluster.tryWrite(250)).as("a commit before any state file is synced").isFalse();
+    assertThat(cluster.tryWrite(400)).isTrue();
   }
 
-  /**
-   * This history equals a power loss of two nodes, of which one returns. It is the assumption in
-   * docs/guarantees.md, and shows that no commit syncs the state file while all voters are up.
-   */
-  @Test
-  void rollbackInPlaceIsUndetectedBeforeTheSilenceOfAVoterIsNoticed() {
+  /** The rollback removes an entry that was committed because every voter had logged it. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 3", "2, 1", "2, 3"})
+  void entryOnAllVotersSurvivesAnUnnoticedRollback(int restoredId, int deadId) {
     restartNodes();
-    writeForHalfASecond();
-    cluster.isolate(third.id);
-    int survivingCount = cluster.acknowledged.size();
-    restoreInPlaceAfterOneWrite(second, second.copyBlocks());
-    cluster.acknowledged.subList(survivingCount, cluster.acknowledged.size()).clear();
-    cluster.forgetDigests();
+    TestNode restoredNode = cluster.getNode(restoredId);
+    cluster.nodes.forEach(node -> node.stateFileDelayMicros = 600_000);
+    TestNode.Backup image = restoredNode.copyBlocks();
+    cluster.write(1);
+    cluster.nodes.forEach(TestNode::kill);
+    restoredNode.stateDisk.losePower(() -> 0);
+    restoredNode.replaceVolume(image);
+    cluster.nodes.forEach(node -> node.stateFileDelayMicros = 1_000);
+    cluster.nodes.stream().filter(node -> node.id != deadId).forEach(TestNode::start);
+    cluster.runFor(WAIT_MILLIS);
+    cluster.getNode(deadId).start();
 
-    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
+    cluster.write(1);
     cluster.waitForConvergence();
+  }
+
+  @Test
+  void stateFileRevealsAnOnlyVoterThatLacksItsLastCommit() {
+    TestCluster single = new TestCluster(1, 1);
+    TestNode node = single.getNode(1);
+    node.kill();
+    node.witnessDisk = null;
+    node.stateFileDelayMicros = 100_000;
+    node.start();
+    single.bootstrap(GROUP_ID, SlotRange.ALL, List.of(1));
+    single.write(10);
+    single.runFor(1_500);
+    single.write(1);
+    single.runFor(300);
+    TestNode.Backup image = node.copyBlocks();
+    single.write(1);
+    node.kill();
+    node.stateDisk.losePower(() -> 0);
+    node.replaceVolume(image);
+    node.start();
+
+    assertThat(node.host.getDiskState()).isEqualTo(DISK_STATE_LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void stalledStateFileOfOneNodeStopsNoCommit(int nodeId) {
+    restartNodes();
+    cluster.getNode(nodeId).stateFileDelayMicros = Integer.MAX_VALUE;
+
+    assertThat(cluster.tryWrite(3_000, 20_000, () -> cluster.propose(0))).isTrue();
   }
 
   @Test
@@ -233,16 +375,25 @@ class DiskVerificationTest {
     assertThat(List.of(first, second)).allMatch(n -> n.host.getDiskState() == DISK_STATE_COPIED);
   }
 
-  /** This history equals a power loss of all nodes. It is the assumption in docs/guarantees.md. */
   @Test
-  void twoMachinesThatAreRestoredInPlaceWithTheirStateFilesServe() {
-    int survivingCount = cluster.acknowledged.size();
+  void twoMachinesThatAreRestoredInPlaceWithTheirStateFilesWaitForTheThird() {
     restoreTwoMachines(TestNode::copyBlocks);
-    cluster.acknowledged.subList(survivingCount, cluster.acknowledged.size()).clear();
-    cluster.forgetDigests();
+    verifyWait();
 
-    assertThat(cluster.tryWrite(SERVICE_MILLIS)).isTrue();
-    cluster.waitForConvergence();
+    third.start();
+    assertThat(cluster.tryWrite(WAIT_MILLIS)).isFalse();
+    assertThat(List.of(first, second)).allMatch(n -> n.host.getDiskState() == DISK_STATE_LOST);
+  }
+
+  /** The first machine has then kept running, but has seen only the restored second one. */
+  @Test
+  void restoredMachinesDoNotConfirmEachOtherAtAFurtherReboot() {
+    restoreTwoMachines(TestNode::copyBlocks);
+    cluster.runFor(3_000);
+    second.losePower();
+    second.start();
+
+    verifyWait();
   }
 
   @Test
@@ -360,9 +511,11 @@ class DiskVerificationTest {
     second.start();
     cluster.runFor(1_500);
     assertThat(second.hasSuspectReplica()).isFalse();
+    SyncMark mark = getMark(second);
     cluster.nodes.forEach(TestNode::losePower);
     second.start();
     third.start();
+    second.host.getDiskVerifier().onClientMark(mark, true);
 
     assertThat(cluster.tryWrite(WAIT_MILLIS)).isTrue();
     cluster.waitForConvergence();
@@ -523,6 +676,10 @@ class DiskVerificationTest {
     return node.host.getDiskVerifier().listCurrentMarks().get(node.id);
   }
 
+  private TestNode findFollower() {
+    return cluster.listLeaders().getFirst().leaderNodeId() == third.id ? second : third;
+  }
+
   /** The first processes have opened their witness directories. */
   private void restartNodes() {
     cluster.nodes.forEach(TestNode::kill);
@@ -566,6 +723,7 @@ class DiskVerificationTest {
     List<MemoryDisk> stateDisks =
         restoredNodes.stream().map(n -> n.stateDisk.copyBlocks()).toList();
     cluster.write(5);
+    cluster.runFor(300); // The third node stores the marks of the others, if it is up.
     cluster.nodes.forEach(TestNode::kill);
     for (TestNode node : restoredNodes) {
       node.replaceVolume(images.get(node.id - 1));

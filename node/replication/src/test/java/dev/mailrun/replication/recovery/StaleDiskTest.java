@@ -224,10 +224,8 @@ class StaleDiskTest {
     stopLaggingNode();
     List<TestNode.Backup> images = List.of(first.copyBlocks(), second.copyBlocks());
     commitAndStopOthers();
-    first.witnessDisk = null;
-    second.witnessDisk = null;
-    first.replaceVolume(images.getFirst());
-    second.replaceVolume(images.getLast());
+    first.restore(images.getFirst());
+    second.restore(images.getLast());
     cluster.nodes.forEach(TestNode::start);
 
     assertThat(cluster.tryWrite(5_000)).isFalse();

@@ -41,6 +41,7 @@ class StateFileEvidenceTest {
   void copyThatRanAtAnotherPathDoesNotContradictTheRebootedOriginal(boolean hasOwnFile) {
     if (!hasOwnFile) {
       node.stateDisk = new MemoryDisk();
+      rewriteNodeRecordAsEarlierRelease();
     }
     TestNode.Backup original = getVolume();
     restoreFiles(node.copyFiles(), "copy");

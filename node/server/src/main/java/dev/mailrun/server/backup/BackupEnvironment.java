@@ -13,8 +13,11 @@ import java.util.function.Consumer;
  */
 public record BackupEnvironment(
     BackupSettings settings, BackupRepository repository, EventLoop loop, Executor executor) {
-  /** Uploads, their reader, the coordinator, pruning, and the listings and loads of a restore. */
-  public static final int THREAD_COUNT = NodeExport.MAX_UPLOADS + 3 + 2 * RestoreService.MAX_JOBS;
+  /**
+   * Uploads, their reader, the coordinator, pruning, the node's mark, and the listings and loads of
+   * a restore.
+   */
+  public static final int THREAD_COUNT = NodeExport.MAX_UPLOADS + 4 + 2 * RestoreService.MAX_JOBS;
 
   /** A blocking operation on the repository. */
   interface Call<T> {

@@ -8,6 +8,7 @@ import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.ByteStrings;
 import dev.mailrun.replication.checkpoint.RowCodec;
 import dev.mailrun.replication.proto.EncodedRows;
+import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.server.backup.format.Manifest;
 import dev.mailrun.server.objectstore.ObjectStore;
 import java.io.IOException;
@@ -87,6 +88,20 @@ public final class BackupRepository {
     if (store.getObject(getMarkerName(clusterId, backupId)) == null) {
       throw new IOException("Its backup-location lacks the objects of the coordinating node");
     }
+  }
+
+  /** Replaces the {@linkplain BackupMarks mark} of the node that {@code nodeKey} identifies. */
+  void writeMark(String clusterId, String nodeKey, SyncMark mark) throws IOException {
+    writeObject(getMarkName(clusterId, nodeKey), ByteBuffer.wrap(mark.toByteArray()));
+  }
+
+  /** Throws a {@link DamagedBackupException} if the mark is missing or corrupt. */
+  SyncMark readMark(String clusterId, String nodeKey) throws IOException {
+    return SyncMark.parseFrom(readObject(getMarkName(clusterId, nodeKey)));
+  }
+
+  private static String getMarkName(String clusterId, String nodeKey) {
+    return "marks/" + clusterId + "/" + nodeKey;
   }
 
   void writeChunk(String name, WriteBatch rows) throws IOException {

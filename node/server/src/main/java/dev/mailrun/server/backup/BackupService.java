@@ -3,6 +3,7 @@ package dev.mailrun.server.backup;
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.replication.host.DiskVerifier;
 import dev.mailrun.server.backup.format.BackupMessage;
 import dev.mailrun.server.backup.format.BackupStatus;
 import dev.mailrun.server.backup.format.StepReply;
@@ -43,7 +44,10 @@ public final class BackupService {
   public record Health(BackupStatus status, long ageMillis, boolean isBehind) {}
 
   private record Roles(
-      BackupParticipant participant, BackupCoordinator coordinator, RestoreService restores) {}
+      BackupParticipant participant,
+      BackupCoordinator coordinator,
+      RestoreService restores,
+      BackupMarks marks) {}
 
   private final NodeEnvironment node;
   private final EventLoop loop;
@@ -51,6 +55,7 @@ public final class BackupService {
   private final Partitions partitions;
   private final ClusterClient client;
   private final Function<String, BackupSession> sessionFactory;
+  private final Supplier<@Nullable DiskVerifier> diskVerifier;
   private final long startNanos;
   private BackupSettings settings = BackupSettings.DEFAULT;
   private @Nullable Roles roles;
@@ -63,7 +68,9 @@ public final class BackupService {
       ClusterMember member,
       Partitions partitions,
       ClusterClient client,
-      Function<String, BackupSession> sessionFactory) {
+      Function<String, BackupSession> sessionFactory,
+      Supplier<@Nullable DiskVerifier> diskVerifier) {
+    this.diskVerifier = diskVerifier;
     this.node = node;
     this.loop = node.loop();
     this.member = member;
@@ -82,7 +89,9 @@ public final class BackupService {
         new Roles(
             participant,
             new BackupCoordinator(environment, node.random(), this::sendMessage),
-            new RestoreService(environment, client));
+            new RestoreService(environment, client),
+            new BackupMarks(environment, member, diskVerifier));
+    roles.marks().synchronizeMark();
     partitions.enableChangeJournal();
     scheduleTrim();
     pollCoordinator();
@@ -183,7 +192,11 @@ public final class BackupService {
         reply -> sendMessage(nodeId, message.toBuilder().setReply(reply).build());
     ClusterMap map = member.getMap();
     if (message.hasStatus()) {
+      boolean hasNewBackup = message.getStatus().getRestorableTime() != status.getRestorableTime();
       status = message.getStatus();
+      if (roles != null && hasNewBackup) {
+        roles.marks().onBackupEnded();
+      }
     } else if (roles == null) {
       if (message.hasRequest()) {
         onReply.accept(

@@ -54,6 +54,7 @@ public record NodeEnvironment(
       StateDirectory stateDirectory,
       ArchiveStore store,
       Executor walWriter,
+      Executor stateFileSyncer,
       Executor storeWriter,
       Executor storeFlusher,
       Executor fileWriter,

@@ -17,6 +17,7 @@ import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.ChangeSettingsRequest;
+import dev.mailrun.cluster.wire.ConfirmDisksRequest;
 import dev.mailrun.cluster.wire.CorrectTimeRequest;
 import dev.mailrun.cluster.wire.InitRequest;
 import dev.mailrun.cluster.wire.RecoverRequest;
@@ -50,6 +51,8 @@ final class ClusterRoutes {
         Route.of(POST, "/v1/cluster/settings", Permission.ADMIN, this::changeSettings),
         Route.of(POST, "/v1/cluster/placement", Permission.ADMIN, this::changePlacement),
         Route.of(POST, "/v1/cluster/correct-time", Permission.ADMIN, this::correctTime)
+            .withoutBody(),
+        Route.of(POST, "/v1/cluster/confirm-disks", Permission.ADMIN, this::confirmDisks)
             .withoutBody(),
         createHoldRoute("hold", true),
         createHoldRoute("release", false),
@@ -126,6 +129,12 @@ final class ClusterRoutes {
     execute(
         exchange,
         AdminRequest.newBuilder().setCorrectTime(CorrectTimeRequest.getDefaultInstance()));
+  }
+
+  private void confirmDisks(Exchange exchange) {
+    execute(
+        exchange,
+        AdminRequest.newBuilder().setConfirmDisks(ConfirmDisksRequest.getDefaultInstance()));
   }
 
   private void chooseVersion(Exchange exchange) {

@@ -5,14 +5,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable objects whose names are ASCII paths. Every method blocks and is thread-safe. A call
- * that fails may have had its effect, and no message of an exception contains a credential.
+ * Objects whose names are ASCII paths. Every method blocks and is thread-safe. A call that fails
+ * may have had its effect, and no message of an exception contains a credential.
  */
 public interface ObjectStore {
   /** The most names in one call of {@link #deleteObjects}, which is the limit of S3. */
   int MAX_BATCH_SIZE = 1_000;
 
-  /** Stores an object durably. Readers see all of it or nothing. */
+  /** Stores or replaces an object durably. Readers see all of it or nothing. */
   void putObject(String name, byte[] content) throws IOException;
 
   /** Returns null if the object does not exist. */

@@ -849,6 +849,20 @@ paths:
         "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/confirm-disks:
+    post:
+      operationId: confirmDisks
+      summary: Confirm that no volume or machine of the running nodes was restored
+      x-right: admin
+      responses:
+        "200":
+          description: Every node that answered counts its unconfirmed disk as current.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "400": {$ref: "#/components/responses/Problem"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/versions/{changeId}:
     put:
       operationId: chooseRestoredVersion

@@ -110,6 +110,10 @@ public final class StateFile {
     return List.copyOf(contents);
   }
 
+  public boolean isUsable() {
+    return location != null;
+  }
+
   /** Returns whether the file is usable, and a restore of the node's volume leaves it unchanged. */
   public boolean isOnOtherDevice() {
     Location target = location;

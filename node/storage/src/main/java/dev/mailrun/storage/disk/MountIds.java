@@ -28,6 +28,9 @@ final class MountIds {
   private static final int STATX_SUBVOL = 0x8000;
 
   private static final long ZFS_SUPER_MAGIC = 0x2fc12fc1L;
+  private static final long EXT4_SUPER_MAGIC = 0xef53L;
+  private static final long XFS_SUPER_MAGIC = 0x58465342L;
+  private static final long TMPFS_MAGIC = 0x01021994L;
   private static final long NFS_SUPER_MAGIC = 0x6969L;
   private static final long BTRFS_SUPER_MAGIC = 0x9123683eL;
 
@@ -64,10 +67,19 @@ final class MountIds {
     }
   }
 
-  /** An NFS server can restore an export without the knowledge of its clients. */
+  /**
+   * An NFS server can restore an export without the knowledge of its clients. Where the kernel
+   * reuses mount IDs, only ext4 and XFS show a new mount, and tmpfs is empty after one.
+   */
   static boolean canRollBackWhileMounted(long fileSystemType, MemorySegment status) {
     boolean hasSubvolumeId = (status.get(JAVA_INT, 0) & STATX_SUBVOL) != 0;
-    return fileSystemType == ZFS_SUPER_MAGIC
+    boolean showsNewMount =
+        (status.get(JAVA_INT, 0) & STATX_MNT_ID_UNIQUE) != 0
+            || fileSystemType == EXT4_SUPER_MAGIC
+            || fileSystemType == XFS_SUPER_MAGIC
+            || fileSystemType == TMPFS_MAGIC;
+    return !showsNewMount
+        || fileSystemType == ZFS_SUPER_MAGIC
         || fileSystemType == NFS_SUPER_MAGIC
         || (fileSystemType == BTRFS_SUPER_MAGIC && !hasSubvolumeId);
   }

@@ -67,14 +67,21 @@ class MountIdsTest {
     assertThat(computeMountId()).isEqualTo(mountId);
   }
 
-  /** ZFS, NFS, btrfs without and with {@code STATX_SUBVOL} in {@code stx_mask}, and ext4. */
+  /**
+   * ZFS, NFS, btrfs without and with {@code STATX_SUBVOL} in {@code stx_mask}, ext4, XFS, tmpfs,
+   * and F2FS without and with {@code STATX_MNT_ID_UNIQUE}.
+   */
   @ParameterizedTest
   @CsvSource({
     "0x2fc12fc1, 0x8000, true",
     "0x6969, 0, true",
     "0x9123683e, 0x4000, true",
     "0x9123683e, 0xc000, false",
-    "0xef53, 0, false"
+    "0xef53, 0, false",
+    "0x58465342, 0, false",
+    "0x01021994, 0, false",
+    "0xf2f52010, 0, true",
+    "0xf2f52010, 0x4000, false"
   })
   void typeShowsWhetherARollbackKeepsTheId(long type, int mask, boolean expected) {
     status.set(JAVA_INT, 0, mask);

@@ -125,7 +125,9 @@ class FormationTest {
   @Test
   void restartNeedsNoSeed() {
     var cluster = MemberCluster.form(1, 3, 1);
-    cluster.nodes.forEach(MemberNode::losePower);
+    cluster.getNode(1).shutDown();
+    cluster.getNode(0).losePower();
+    cluster.getNode(2).losePower();
 
     cluster.nodes.forEach(node -> node.seedAddresses = List.of());
     cluster.getNode(1).start();

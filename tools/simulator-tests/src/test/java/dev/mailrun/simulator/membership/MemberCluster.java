@@ -179,7 +179,12 @@ final class MemberCluster {
               .filter(node -> node.store.get(Table.RUNS, key.toByteArray()) != null)
               .map(node -> node.member.getNodeId())
               .toList();
+      // The controller may have begun another move, whose destination has a part of the keys.
       assertThat(holderIds)
+          .filteredOn(
+              id ->
+                  partition.getReplicaNodeIdsList().contains(id)
+                      || !partition.getTargetNodeIdsList().contains(id))
           .as("holders of a key in partition %d", partition.getId())
           .containsExactlyInAnyOrderElementsOf(partition.getReplicaNodeIdsList());
     }

@@ -46,6 +46,7 @@ final class MemberNode {
   List<String> seedAddresses;
   int stateMachineVersion = 4;
   MemoryDisk stateDisk = new MemoryDisk();
+  boolean hasStateDirectory = true;
   MemoryDisk disk = new MemoryDisk();
   MemoryStateStore store = new MemoryStateStore();
   SimulatedProcess process;
@@ -159,6 +160,7 @@ final class MemberNode {
               createThread(),
               createThread(),
               createThread(),
+              createThread(),
               createFlusher(),
               createThread(),
               createThread());
@@ -168,7 +170,7 @@ final class MemberNode {
               environment.turns(),
               messenger,
               environment.directory(),
-              new StateDirectory(stateDisk, true, "data")
+              new StateDirectory(hasStateDirectory ? stateDisk : null, true, "data")
                   .openFile(member.getMap().getClusterId(), nodeId),
               new ArchiveStore(
                   store,

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node returns on a volume from the time when it was alone, mostly without its state file. */
+/** A node returns on a volume from the time when it was alone, mostly without a state directory. */
 class RestoredFounderTest {
   private final MemberCluster cluster = MemberCluster.form(1, 1, 1);
   private final MemberNode founder = cluster.getNode(0);
@@ -54,9 +54,9 @@ class RestoredFounderTest {
 
   @Test
   void isolatedFounderWaitsWithoutATraceOfItsPeers() {
-    MemoryDisk stateDisk = founder.stateDisk;
     growAndRestore(2);
-    founder.stateDisk = stateDisk;
+    founder.hasStateDirectory = true;
+    founder.deleteStateFile();
 
     verifyIsolatedFounderWaits();
   }
@@ -100,7 +100,6 @@ class RestoredFounderTest {
   void founderThatElectedItselfAndRebootsDiscardsItsLogs(int peerCount) {
     Runnable endPartition = electIsolatedFounder(peerCount);
     founder.losePower();
-    founder.deleteStateFile();
     endPartition.run();
     founder.start();
     cluster.waitUntil("the log is replayed", () -> !founder.member.isReplaying());
@@ -123,7 +122,6 @@ class RestoredFounderTest {
     }
     cluster.runSeconds(2);
     founder.losePower();
-    founder.deleteStateFile();
     endPartition.run();
     founder.start();
     cluster.runSeconds(10);
@@ -213,8 +211,12 @@ class RestoredFounderTest {
     if (hasSeeds) {
       founder.seedAddresses = newNodes.stream().map(MemberNode::getPeerAddress).toList();
     }
-    cluster.nodes.subList(1, hasObsoleteMajority ? 3 : 2).forEach(MemberNode::start);
-    cluster.runSeconds(10);
+    List<MemberNode> obsoleteNodes = cluster.nodes.subList(1, hasObsoleteMajority ? 3 : 2);
+    obsoleteNodes.forEach(MemberNode::start);
+    cluster.runSeconds(5);
+    // Two rebooted nodes elect a controller only on the operator's word.
+    obsoleteNodes.forEach(node -> node.host.confirmRemount());
+    cluster.runSeconds(5);
 
     Runnable endPartition = cluster.isolate(newNodes);
     founder.start();
@@ -377,7 +379,7 @@ class RestoredFounderTest {
   void rebootedOnlyNodeLeadsOnceItsSeedStartsOrItsDiskIsConfirmed(boolean isConfirmed) {
     MemberNode seed = cluster.createNode();
     founder.losePower();
-    founder.deleteStateFile();
+    founder.hasStateDirectory = false;
     founder.seedAddresses = List.of(founder.getPeerAddress(), seed.getPeerAddress());
     founder.start();
     cluster.runSeconds(20);
@@ -407,7 +409,7 @@ class RestoredFounderTest {
 
   private void restoreFounder(MemoryDisk disk, MemoryStateStore store) {
     founder.losePower();
-    founder.deleteStateFile();
+    founder.hasStateDirectory = false;
     founder.disk = disk;
     founder.store = store;
   }

@@ -196,10 +196,6 @@ public final class SimulatedNode {
     corruptionExpected = true;
   }
 
-  public boolean hasWitnessDirectory() {
-    return witnessDisk != null;
-  }
-
   /** Makes later processes run with a witness directory. */
   public void addWitnessDirectory() {
     witnessDisk = new MemoryDisk();
@@ -327,6 +323,7 @@ public final class SimulatedNode {
                 DataDirectory.open(storage.disk(), witnessDisk),
                 new StateDirectory(stateDisk, isStateOnOtherDevice, "data"),
                 openStore(),
+                loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> getWriteLatency(healthyDiskLatency)),
                 loop.createThread(() -> READ_LATENCY),
                 loop.createThread(() -> getWriteLatency(FLUSH_LATENCY)),

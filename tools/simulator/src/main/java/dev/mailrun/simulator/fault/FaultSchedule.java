@@ -39,9 +39,6 @@ public final class FaultSchedule {
   /** Wall clocks with this error in opposite directions still agree at a start of all nodes. */
   private static final Duration MAX_TOLERATED_WALL_ERROR = Duration.ofMillis(450);
 
-  /** The bound in docs/internals/disk-verification.md, "Undetectable faults". */
-  private static final Duration SILENCE_DETECTION_TIME = Duration.ofMillis(500);
-
   private static final Duration STAGE_POLL_INTERVAL = Duration.ofMillis(1);
   private static final List<Latency> DURATIONS =
       List.of(
@@ -186,19 +183,8 @@ public final class FaultSchedule {
           inject(kind, sharedNode, Duration.ofMillis(10));
           reconnectActions.forEach(Runnable::run);
         };
-    // Until the node has noticed that the lagging voters are silent, a power loss can erase the
-    // last
-    // marks of its state file. A rollback that keeps the volume ID then equals a power loss of two
-    // nodes, unless the sender holds a mark, which an HTTP sender does not.
-    Duration delay = DURATIONS.get(1).draw(random);
     scheduler.schedule(
-        delay,
-        kind == FaultKind.RESTORED_VOLUME
-                && delay.compareTo(SILENCE_DETECTION_TIME) < 0
-                && !changesVolumeId
-                && !sharedNode.hasWitnessDirectory()
-            ? () -> clients.onNextSdkAcceptance(switchOver)
-            : () -> clients.onNextAcceptance(_ -> switchOver.run()));
+        DURATIONS.get(1).draw(random), () -> clients.onNextAcceptance(_ -> switchOver.run()));
   }
 
   /** Crashes the first node that reaches a random stage of a split or move. */

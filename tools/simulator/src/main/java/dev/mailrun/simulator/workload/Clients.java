@@ -65,7 +65,6 @@ public final class Clients {
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final List<Consumer<RunHistory>> acceptanceTriggers = new ArrayList<>();
-  private final List<Runnable> sdkAcceptanceTriggers = new ArrayList<>();
   private final Map<String, Long> refusalCounts = new TreeMap<>();
   private int pendingCount;
 
@@ -98,11 +97,6 @@ public final class Clients {
   /** Runs {@code trigger} right after the next send is answered as accepted. */
   public void onNextAcceptance(Consumer<RunHistory> trigger) {
     acceptanceTriggers.add(trigger);
-  }
-
-  /** Like {@link #onNextAcceptance}, but ignores the sends that a node forwards for HTTP. */
-  public void onNextSdkAcceptance(Runnable trigger) {
-    sdkAcceptanceTriggers.add(trigger);
   }
 
   /** Returns an SDK client two times in three, and otherwise a node. */
@@ -149,10 +143,6 @@ public final class Clients {
             if (result.getCode() == RESULT_CODE_ACCEPTED) {
               acceptanceTriggers.forEach(t -> scheduler.scheduleAt(0, () -> t.accept(run)));
               acceptanceTriggers.clear();
-              if (cluster.getClients().contains(gateway)) {
-                sdkAcceptanceTriggers.forEach(trigger -> scheduler.scheduleAt(0, trigger));
-                sdkAcceptanceTriggers.clear();
-              }
             }
           };
         });

@@ -1,0 +1,113 @@
+package dev.mailrun.server.backup;
+
+import dev.mailrun.cluster.map.Topology;
+import dev.mailrun.cluster.member.ClusterMember;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.replication.host.DiskVerifier;
+import dev.mailrun.replication.proto.SyncMark;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's mark in the backup location, which outlives a restore of all machines. The node
+ * replaces the mark after each backup, so a disk that is older than the newest backup contradicts
+ * it. A process reads the stored mark before it replaces it. Confined to the loop.
+ */
+final class BackupMarks {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupMarks.class);
+
+  private final BackupEnvironment environment;
+  private final ClusterMember member;
+  private final Supplier<@Nullable DiskVerifier> verifier;
+  private boolean hasReadMark;
+  private boolean isBusy;
+
+  /** Whether a backup has ended since the last write began. */
+  private boolean isOutdated;
+
+  /** {@code verifier} returns null until the node has joined. */
+  BackupMarks(
+      BackupEnvironment environment,
+      ClusterMember member,
+      Supplier<@Nullable DiskVerifier> verifier) {
+    this.environment = environment;
+    this.member = member;
+    this.verifier = verifier;
+  }
+
+  void onBackupEnded() {
+    isOutdated = true;
+    synchronizeMark();
+  }
+
+  /** Starts the read or the write that is due. One that fails is repeated after the next backup. */
+  void synchronizeMark() {
+    DiskVerifier disk = verifier.get();
+    ClusterMap map = member.getMap();
+    NodeInfo self = map == null ? null : new Topology(map).findNode(member.getNodeId());
+    if (isBusy || disk == null || map == null || self == null) {
+      return;
+    }
+    // Forks with one name have one cluster ID, and differ only in their tokens.
+    String nodeKey = self.getId() + "-" + Long.toHexString(self.getForkToken());
+    if (!hasReadMark) {
+      readMark(disk, map.getClusterId(), nodeKey);
+    } else if (isOutdated && !disk.hasUnsyncedLoss()) {
+      SyncMark mark = Objects.requireNonNull(disk.listCurrentMarks().get(self.getId()));
+      writeMark(mark, map.getClusterId(), nodeKey);
+    }
+  }
+
+  private void readMark(DiskVerifier disk, String clusterId, String nodeKey) {
+    isBusy = true;
+    disk.expectBackupMark();
+    environment.execute(
+        () -> environment.repository().readMark(clusterId, nodeKey),
+        mark -> {
+          disk.onBackupMark(mark);
+          endRead();
+        },
+        failure -> {
+          disk.onBackupMark(null);
+          if (failure instanceof DamagedBackupException) {
+            endRead();
+          } else {
+            endWithFailure("read", failure);
+          }
+        });
+  }
+
+  private void endRead() {
+    hasReadMark = true;
+    isBusy = false;
+    synchronizeMark();
+  }
+
+  private void writeMark(SyncMark mark, String clusterId, String nodeKey) {
+    isBusy = true;
+    isOutdated = false;
+    environment.execute(
+        () -> {
+          environment.repository().writeMark(clusterId, nodeKey, mark);
+          return true;
+        },
+        _ -> {
+          isBusy = false;
+          synchronizeMark();
+        },
+        failure -> endWithFailure("write", failure));
+  }
+
+  private void endWithFailure(String operation, IOException failure) {
+    isBusy = false;
+    LOG.warn(
+        "Cannot {} the mark in backup-location that would reveal a restored disk: {}",
+        operation,
+        BackupEnvironment.describeFailure(failure));
+  }
+}
