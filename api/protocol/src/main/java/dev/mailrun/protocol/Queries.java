@@ -77,13 +77,17 @@ public final class Queries {
 
   /**
    * Returns the reply state of a stored event whose send has got no address. A key answers that way
-   * while the event is queued, and once the run that had it is purged.
+   * while the event is queued, and once the run that had it is purged. Only a holder can reply, so
+   * an event that goes to subscribers or becomes a dead letter of the key has no reply.
    */
   public static QueryResult describeUnaddressedReply(CommandResult result) {
-    boolean isPurged = result.hasKey() && result.getSequence() != 0;
-    return QueryResult.newBuilder()
-        .setReplyState(isPurged ? ReplyState.REPLY_STATE_EXPIRED : ReplyState.REPLY_STATE_PENDING)
-        .build();
+    ReplyState state = ReplyState.REPLY_STATE_PENDING;
+    if (result.hasKey() && result.getSequence() != 0) {
+      state = ReplyState.REPLY_STATE_EXPIRED;
+    } else if (result.getKey().getHasNoHolder()) {
+      state = ReplyState.REPLY_STATE_NONE;
+    }
+    return QueryResult.newBuilder().setReplyState(state).build();
   }
 
   public static int computeSlot(Query query) {

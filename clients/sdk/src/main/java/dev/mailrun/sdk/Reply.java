@@ -16,7 +16,9 @@ public record Reply<R>(State state, @Nullable R value) {
     REPLIED,
     /** No reply is known yet. */
     PENDING,
-    /** The run has closed without a reply, or has refused the event. */
+    /**
+     * The run has closed without a reply or has refused the event, or no holder of its key gets it.
+     */
     NONE,
     /** The reply has been removed with the history, or the whole run has. */
     EXPIRED

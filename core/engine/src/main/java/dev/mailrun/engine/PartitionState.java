@@ -13,6 +13,7 @@ import dev.mailrun.engine.erasure.Erasures;
 import dev.mailrun.engine.feed.ChangeLog;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.item.StoredMessages;
+import dev.mailrun.engine.key.KeySchedule;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.lifecycle.Lifecycle;
 import dev.mailrun.engine.outbox.Outbox;
@@ -260,6 +261,7 @@ final class PartitionState implements CommandTarget {
     DeadLetters.updateFirstSequence(run, context);
     Sealer.sealAfterChange(run, context);
     Retention.updateSchedule(run, context);
+    KeySchedule.updateSchedule(run, context);
     context.upgrader().upgradeRecord(run.record);
     if (context.rules().recordsChanges()) {
       changes.recordTransitions(run, handle.getIndexEntries(), context);

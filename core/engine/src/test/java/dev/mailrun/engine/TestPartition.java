@@ -227,7 +227,7 @@ public final class TestPartition {
   public List<String> findDueRunIds(Table index) {
     writeCheckpoint();
     return store.getDueEntries(index).stream()
-        .filter(entry -> entry.dueTime() <= now)
+        .filter(entry -> entry.dueTime() <= now + engine.getTotalRewindMillis())
         .map(DueIndex.Entry::runId)
         .toList();
   }

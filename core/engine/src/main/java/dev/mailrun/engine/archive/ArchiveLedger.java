@@ -13,7 +13,6 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.ArchiveExpiry;
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.engine.time.Millis;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.SlotRange;
@@ -166,10 +165,9 @@ public final class ArchiveLedger {
     if (!hasRows(times)) {
       return Long.MAX_VALUE;
     }
-    PartitionClock clock = context.clock();
     return Math.clamp(
         context.now() + minIntervalMillis,
-        Millis.addSaturated(clock.getRetentionStartTime(times.getFirstTime()), retentionMillis),
-        Millis.addSaturated(clock.getRetentionStartTime(times.getLastTime()), retentionMillis));
+        context.computeExpiryTime(times.getFirstTime(), retentionMillis),
+        context.computeExpiryTime(times.getLastTime(), retentionMillis));
   }
 }

@@ -136,6 +136,16 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a key tells the sender of a request that no reply can follow. */
+  default boolean reportsRequestsWithoutReply() {
+    return true;
+  }
+
+  /** Returns whether a key keeps the reference IDs of a holder until that run is purged. */
+  default boolean keepsReferencesWithHolders() {
+    return true;
+  }
+
   /** Returns whether the retry delay of a run that has lost workers grows beyond that of others. */
   default boolean extendsCrashBackoff() {
     return true;

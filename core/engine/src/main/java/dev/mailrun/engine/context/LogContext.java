@@ -1,5 +1,6 @@
 package dev.mailrun.engine.context;
 
+import dev.mailrun.engine.time.Millis;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.PartitionPolicy;
 
@@ -20,5 +21,18 @@ public record LogContext(
   /** Returns the log time. */
   public long now() {
     return clock.getLogTime();
+  }
+
+  /** Returns when the run retention that began at the log time {@code startTime} ends. */
+  public long computeExpiryTime(long startTime) {
+    return computeExpiryTime(startTime, policy.getRunRetentionMs());
+  }
+
+  /**
+   * Returns when a retention that began at the log time {@code startTime} ends. A change of the
+   * policy or a correction of time changes the result, so a stored result may only schedule work.
+   */
+  public long computeExpiryTime(long startTime, long retentionMillis) {
+    return Millis.addSaturated(clock.getRetentionStartTime(startTime), retentionMillis);
   }
 }

@@ -95,6 +95,7 @@ final class KeyClaims {
           .setHolder(createFirstReceiver(state, claim).setEnd(state.getEndEvent()))
           .setCopiedSequence(claim.getEventCount())
           .setHolderDueAt(Millis.addSaturated(context.now(), context.policy().getRunRetentionMs()));
+      KeySchedule.recordHolderExists(state, 0, context);
       KeyRecords.advanceEpoch(key);
     }
     return state.getHolder().getMember().equals(claim.getMember())

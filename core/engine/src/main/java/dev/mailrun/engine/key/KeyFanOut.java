@@ -18,10 +18,12 @@ import java.util.Map;
 
 /**
  * Reads the deliveries that a key has to make. Its members are in buckets: those of {@link
- * Subscribers}, and one for the last holder. An instance reads each page of the queue once.
+ * Subscribers}, one for the last holder, and one for an earlier holder. An instance reads each page
+ * of the queue once.
  */
 public final class KeyFanOut {
   static final int HOLDER_BUCKET = Subscribers.BUCKET_COUNT;
+  private static final int EARLIER_HOLDER_BUCKET = HOLDER_BUCKET + 1;
 
   private static final int MAX_PAGE_EVENTS = 128;
   private static final int MAX_PAGE_BYTES = 128 << 10;
@@ -52,6 +54,9 @@ public final class KeyFanOut {
     if (KeyRecords.isHolderReceiving(key)
         || (state.hasHolder() && !state.getHasHolderLeft() && state.getHolderDueAt() <= now)) {
       buckets.add(new DueBucket(HOLDER_BUCKET, 1));
+    }
+    if (state.hasEarlierHolder() && state.getReferencesDueAt() <= now) {
+      buckets.add(new DueBucket(EARLIER_HOLDER_BUCKET, 1));
     }
     for (BucketSummary summary : state.getBucketsList()) {
       if (summary.getMinPosition() < state.getEndEvent()) {
@@ -89,6 +94,11 @@ public final class KeyFanOut {
     KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
     if (bucket == HOLDER_BUCKET) {
       return state.hasHolder() ? List.of(state.getHolder()) : List.of();
+    }
+    if (bucket == EARLIER_HOLDER_BUCKET) {
+      return state.hasEarlierHolder()
+          ? List.of(KeyReceiver.newBuilder().setMember(state.getEarlierHolder()).setEnd(0).build())
+          : List.of();
     }
     return Subscribers.loadBucket(key, bucket).values().stream()
         .filter(receiver -> receiver.getPosition() < state.getEndEvent())

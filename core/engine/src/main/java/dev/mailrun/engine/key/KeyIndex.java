@@ -22,8 +22,11 @@ public final class KeyIndex implements RunIndex.ByDueTime {
       return KeyRecords.IMMEDIATELY;
     }
     KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
-    return Math.min(
-        getMaintenanceTime(key), state.hasHolder() ? state.getHolderDueAt() : Long.MAX_VALUE);
+    long questionTime =
+        Math.min(
+            state.hasHolder() ? state.getHolderDueAt() : Long.MAX_VALUE,
+            state.hasEarlierHolder() ? state.getReferencesDueAt() : Long.MAX_VALUE);
+    return Math.min(getMaintenanceTime(key), questionTime);
   }
 
   /** Returns whether the key has work that a hold of the cluster's timeouts does not delay. */
@@ -35,7 +38,7 @@ public final class KeyIndex implements RunIndex.ByDueTime {
   public static long getMaintenanceTime(Run key) {
     KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
     long dueTime = state.getQueueDueAt() == 0 ? Long.MAX_VALUE : state.getQueueDueAt();
-    if (!KeyReferences.isEmpty(key)) {
+    if (!KeyReferences.isEmpty(key) && !state.hasEarlierHolder()) {
       dueTime = Math.min(dueTime, state.getReferencesDueAt());
     }
     if (state.getHasHolderLeft() && !KeyRecords.isHolderReceiving(key)) {

@@ -50,9 +50,12 @@ final class KeyReceipts {
       return;
     }
     state.setHolder(advanceReceiver(state.getHolder(), receipt, true));
-    // The holder has the reference IDs of its events until it is purged, or the retention after it
-    // has left.
     long closedAt = receipt.getResult().getKey().getClosedAt();
+    if (context.rules().keepsReferencesWithHolders() && !isRunGone(receipt)) {
+      // The holder has the reference IDs of its events until it is purged.
+      KeySchedule.recordHolderExists(state.clearHasHolderLeft(), closedAt, context);
+      return;
+    }
     long startTime = closedAt == 0 ? context.clock().getLatestTime() : closedAt;
     state
         .setHasHolderLeft(hasLeft(receipt))
@@ -126,7 +129,7 @@ final class KeyReceipts {
     return isRunGone(receipt) || receipt.getResult().getKey().getHasLeft();
   }
 
-  private static boolean isRunGone(KeyReceipt receipt) {
+  static boolean isRunGone(KeyReceipt receipt) {
     return receipt.getResult().getCode() == RESULT_CODE_RUN_NOT_FOUND;
   }
 }

@@ -142,6 +142,8 @@ public final class KeyRecords {
         .clearHolder()
         .clearCopiedSequence()
         .clearHolderDueAt()
+        .clearHolderRetentionStart()
+        .clearHolderAnsweredAt()
         .clearHasHolderLeft();
     advanceEpoch(key);
   }

@@ -14,6 +14,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.protocol.KeyHandover;
 import dev.mailrun.protocol.KeyMember;
+import dev.mailrun.protocol.KeyReceipt;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.SendEvent;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reference IDs that a key deduplicates itself: those of queued events, and those of the
  * holders before the last. Each is kept for the run retention, and for another whenever the key
- * still has its event.
+ * still has its event or the holder that has it still exists.
  */
 public final class KeyReferences {
   private static final int MAX_EXPIRED_COUNT = 256;
@@ -92,37 +93,80 @@ public final class KeyReferences {
     }
   }
 
-  /** Deletes or renews a bounded number of the reference IDs that have expired at {@code now}. */
-  static void deleteExpired(Run key, long now, LogContext context) {
+  /** Returns whether {@code receipt} answers the question to {@code KeyRecord.earlier_holder}. */
+  static boolean isFromEarlierHolder(KeyReceipt receipt) {
+    return receipt.getMember().getClaimId() == 0;
+  }
+
+  /**
+   * Deletes or renews a bounded number of the reference IDs that have expired at {@code now}. It
+   * stops at those of an earlier holder that has to be asked, unless {@code answer} is from that
+   * run.
+   */
+  static void deleteExpired(Run key, long now, @Nullable KeyReceipt answer, LogContext context) {
     KeyRecord.Builder state = key.record.getKeyRecordBuilder();
     int expiredCount = 0;
     ReferenceBatch.Builder renewed = ReferenceBatch.newBuilder();
-    while (!isEmpty(key) && state.getReferencesDueAt() <= now) {
+    if (answer != null) {
+      state.clearEarlierHolder();
+    }
+    while (!isEmpty(key) && !state.hasEarlierHolder() && state.getReferencesDueAt() <= now) {
       ReferenceBatch batch =
           StoredMessages.parse(
               ReferenceBatch.parser(),
               key.items.get(RunItems.Kind.KEY_REFERENCE_BATCH, state.getFirstBatch()));
-      long expiryTime = computeExpiryTime(batch, context);
-      if (expiryTime > now || expiredCount >= MAX_EXPIRED_COUNT) {
-        state.setReferencesDueAt(expiryTime);
+      if (computeExpiryTime(batch, context) > now || expiredCount >= MAX_EXPIRED_COUNT) {
+        scheduleBatch(state, batch, context);
         break;
       }
+      ReferenceBatch.Builder undecided = batch.toBuilder().clearReferenceIds();
       for (String referenceId : batch.getReferenceIdsList()) {
-        if (mayHaveEvent(key, referenceId)) {
+        KeyMember holder = findEarlierHolder(key, referenceId, context);
+        boolean isAnswered = answer != null && answer.getMember().equals(holder);
+        if (mayHaveEvent(key, referenceId)
+            || (answer != null && isAnswered && !KeyReceipts.isRunGone(answer))) {
           renewed.addReferenceIds(referenceId);
-        } else {
+        } else if (holder == null || isAnswered) {
           key.items.delete(RunItems.Kind.KEY_REFERENCE, referenceId);
+        } else {
+          undecided.addReferenceIds(referenceId);
+          state.setEarlierHolder(holder);
         }
       }
       expiredCount += batch.getReferenceIdsCount();
       // An outbox that lacks the answer must not queue its event again.
       KeyRecords.raiseFence(key, batch.getDeliveryStamp());
-      key.items.delete(RunItems.Kind.KEY_REFERENCE_BATCH, state.getFirstBatch());
-      state.setFirstBatch(state.getFirstBatch() + 1);
+      if (undecided.getReferenceIdsCount() == 0) {
+        key.items.delete(RunItems.Kind.KEY_REFERENCE_BATCH, state.getFirstBatch());
+        state.setFirstBatch(state.getFirstBatch() + 1);
+      } else if (undecided.getReferenceIdsCount() < batch.getReferenceIdsCount()) {
+        key.items.put(
+            RunItems.Kind.KEY_REFERENCE_BATCH,
+            state.getFirstBatch(),
+            undecided.build().toByteArray());
+      }
     }
     if (renewed.getReferenceIdsCount() > 0) {
       addBatch(key, renewed, context);
     }
+  }
+
+  /**
+   * Returns the run that has the event of {@code referenceId}, or null if none is known or no send
+   * needs the key to find it. That holds for the last holder, whose handover copies the ID again.
+   */
+  private static @Nullable KeyMember findEarlierHolder(
+      Run key, String referenceId, LogContext context) {
+    KeyReference reference =
+        context.rules().keepsReferencesWithHolders() ? findReference(key, referenceId) : null;
+    if (reference == null || !reference.hasRun()) {
+      return null;
+    }
+    KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
+    boolean isInLastHolder =
+        reference.getRun().getInstanceId() == state.getHolder().getMember().getInstanceId()
+            && reference.getSequence() > state.getCopiedSequence();
+    return isInLastHolder ? null : reference.getRun();
   }
 
   /** Returns whether the event of {@code referenceId} is queued, or may be an open dead letter. */
@@ -134,23 +178,37 @@ public final class KeyReferences {
             ? findReference(key, referenceId)
             : null;
     return reference != null
-        && (reference.getQueueEnd() > state.getFirstEvent()
-            || (hasDeadLetters && reference.getHasDeadLetter()));
+        && (isQueued(key, reference) || (hasDeadLetters && reference.getHasDeadLetter()));
+  }
+
+  public static boolean isQueued(Run key, KeyReference reference) {
+    return reference.getQueueEnd() > key.record.getKeyRecordOrBuilder().getFirstEvent();
   }
 
   private static void addBatch(Run key, ReferenceBatch.Builder batch, LogContext context) {
     KeyRecord.Builder state = key.record.getKeyRecordBuilder();
     batch.setRecordedAt(context.clock().getLatestTime());
     if (isEmpty(key)) {
-      state.setReferencesDueAt(computeExpiryTime(batch, context));
+      scheduleBatch(state, batch, context);
     }
     key.items.put(
         RunItems.Kind.KEY_REFERENCE_BATCH, state.getEndBatch(), batch.build().toByteArray());
     state.setEndBatch(state.getEndBatch() + 1);
   }
 
+  /** Sets the due time of the reference IDs to the expiry of {@code first}, their oldest batch. */
+  private static void scheduleBatch(
+      KeyRecord.Builder state, ReferenceBatchOrBuilder first, LogContext context) {
+    if (context.rules().keepsReferencesWithHolders()) {
+      state.setReferencesRetentionStart(first.getRecordedAt());
+    }
+    state.setReferencesDueAt(computeExpiryTime(first, context));
+  }
+
   private static long computeExpiryTime(ReferenceBatchOrBuilder batch, LogContext context) {
-    return Millis.addSaturated(batch.getRecordedAt(), context.policy().getRunRetentionMs());
+    return context.rules().keepsReferencesWithHolders()
+        ? context.computeExpiryTime(batch.getRecordedAt())
+        : Millis.addSaturated(batch.getRecordedAt(), context.policy().getRunRetentionMs());
   }
 
   private static KeyReference.Builder setLocation(

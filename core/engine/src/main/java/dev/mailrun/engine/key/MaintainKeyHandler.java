@@ -11,6 +11,7 @@ import dev.mailrun.engine.format.KeyRecordOrBuilder;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.KeyReceipt;
 import dev.mailrun.protocol.MaintainKey;
 import org.jspecify.annotations.Nullable;
 
@@ -67,11 +68,16 @@ public final class MaintainKeyHandler implements CommandHandler {
   }
 
   private static void maintainKey(Run key, MaintainKey request, long now, LogContext context) {
-    if (request.getReceiptsCount() > 0) {
+    KeyReceipt earlierHolderAnswer = null;
+    if (request.getReceiptsCount() > 0
+        && KeyReferences.isFromEarlierHolder(request.getReceipts(0))) {
+      earlierHolderAnswer = request.getReceipts(0);
+    } else if (request.getReceiptsCount() > 0) {
       KeyReceipts.recordReceipts(key, request.getReceiptsList(), context);
     }
+    KeySchedule.updateSchedule(key, context);
     KeyQueue.removeFinished(key, now, context);
-    KeyReferences.deleteExpired(key, now, context);
+    KeyReferences.deleteExpired(key, now, earlierHolderAnswer, context);
     KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
     if (state.getHasHolderLeft()
         && state.getHolderDueAt() <= now

@@ -33,7 +33,7 @@ public final class GetReplyHandler implements RunQueryHandler {
     StoredEvent event = run.mailbox.hasEvent(sequence) ? run.mailbox.getEvent(sequence) : null;
     if (event == null
         || !(request.getReferenceId().isEmpty()
-            || request.getReferenceId().equals(event.getReferenceId()))) {
+            || run.mailbox.findSequence(request.getReferenceId()) == sequence)) {
       RunQueries.setEventNotFound(result, sequence);
       return;
     }

@@ -23,6 +23,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PurgeRun;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongBinaryOperator;
 
 /**
  * The paced background work of a run, done a bounded amount per {@link PurgeRun}: sealing, deleting
@@ -68,9 +69,14 @@ public final class Retention {
     long now = context.now();
     RunRecord.Builder record = run.record;
     long acknowledgedAt = record.getDeadLetterCount() > 0 ? now : record.getAcknowledgedAt();
+    // The sum ignores corrections of time, which only extend the retention, so it is a lower bound.
     long expiryTime =
         computeRunExpiryTime(
-            run, Math.min(record.getClosedAt(), now), acknowledgedAt, context.policy());
+            run,
+            Math.min(record.getClosedAt(), now),
+            acknowledgedAt,
+            context.policy(),
+            Millis::addSaturated);
     return result.toBuilder().setRemainingRetentionMs(Math.max(expiryTime - now, 0)).build();
   }
 
@@ -183,19 +189,23 @@ public final class Retention {
   }
 
   private static long computeExpiryTime(Run run, boolean ofWholeRun, LogContext context) {
-    PartitionPolicy policy = context.policy();
-    long closedAt = context.clock().getRetentionStartTime(run.record.getClosedAt());
+
     RunRecord.Builder record = run.record;
     if (!run.isClosed() || hasPendingDeliveries(run) || Erasures.isPending(run)) {
       return Long.MAX_VALUE;
     }
     if (!ofWholeRun) {
-      return Millis.addSaturated(
-          closedAt, Math.min(policy.getHistoryRetentionMs(), policy.getRunRetentionMs()));
+      return context.computeExpiryTime(
+          record.getClosedAt(), ArchiveLedger.getHistoryRetentionMillis(context.policy()));
     }
     return record.getDeadLetterCount() > 0
         ? Long.MAX_VALUE
-        : computeRunExpiryTime(run, closedAt, record.getAcknowledgedAt(), policy);
+        : computeRunExpiryTime(
+            run,
+            record.getClosedAt(),
+            record.getAcknowledgedAt(),
+            context.policy(),
+            context::computeExpiryTime);
   }
 
   /** Returns whether a closed run has messages for others, or may yet find some. */
@@ -215,11 +225,15 @@ public final class Retention {
   }
 
   private static long computeRunExpiryTime(
-      Run run, long closedAt, long acknowledgedAt, PartitionPolicy policy) {
+      Run run,
+      long closedAt,
+      long acknowledgedAt,
+      PartitionPolicy policy,
+      LongBinaryOperator computeEnd) {
     long retentionMillis = policy.getRunRetentionMs();
     return Math.max(
-        Millis.addSaturated(Math.max(closedAt, run.record.getResentAt()), retentionMillis),
-        Millis.addSaturated(
+        computeEnd.applyAsLong(Math.max(closedAt, run.record.getResentAt()), retentionMillis),
+        computeEnd.applyAsLong(
             acknowledgedAt,
             Math.min(retentionMillis, getAcknowledgementRetentionMillis(run, policy))));
   }

@@ -96,7 +96,9 @@ final class KeySends {
   static Outcome applyToKey(Run key, Command command, LogContext context) {
     SendEvent send = command.getSend();
     CommandResult answer =
-        key.isKey() ? checkRoute(key, send, command.getCallerPrefix()) : KeyRecords.ID_IN_USE;
+        key.isKey()
+            ? checkRoute(key, send, command.getCallerPrefix(), context)
+            : KeyRecords.ID_IN_USE;
     if (answer != null) {
       return Outcome.unchanged(answer);
     }
@@ -108,11 +110,30 @@ final class KeySends {
     answer = context.deliveries().checkAcceptance(key, command, context);
     return answer != null
         ? Outcome.unchanged(answer)
-        : KeyRecords.createChange(KeyQueue.addEvent(key, send, context));
+        : KeyRecords.createChange(queueEvent(key, send, context));
+  }
+
+  private static CommandResult queueEvent(Run key, SendEvent send, LogContext context) {
+    CommandResult.Builder result = KeyQueue.addEvent(key, send, context).toBuilder();
+    if (isRequest(send, context)
+        && isOnlyForSubscribers(send, result.getKey().getSubscriberCount())) {
+      result.getKeyBuilder().setHasNoHolder(true);
+    }
+    return result.build();
+  }
+
+  private static boolean isRequest(SendEvent send, LogContext context) {
+    return send.getAwaitsReply() && context.rules().reportsRequestsWithoutReply();
+  }
+
+  /** A buffered event goes to the next holder if all its subscribers close without it. */
+  private static boolean isOnlyForSubscribers(SendEvent send, int subscriberCount) {
+    return subscriberCount > 0 && !send.getKey().getBuffer();
   }
 
   /** Returns the answer to {@code send}, or null if the key is to queue it. */
-  private static @Nullable CommandResult checkRoute(Run key, SendEvent send, String prefix) {
+  private static @Nullable CommandResult checkRoute(
+      Run key, SendEvent send, String prefix, LogContext context) {
     KeyAddress address = send.getKey();
     KeyReference original = KeyReferences.findReference(key, send.getReferenceId());
     KeyRoute route = KeyRecords.findRoute(key, original);
@@ -124,10 +145,10 @@ final class KeySends {
       // An earlier attempt may have been buffered, and then have reached that run.
       return original == null
           ? OUTSIDE_PREFIX
-          : describeDuplicate(key, send, original.toBuilder().clearRun().build());
+          : describeDuplicate(key, send, original.toBuilder().clearRun().build(), context);
     }
     if (original != null && hasAskedRun) {
-      return describeDuplicate(key, send, original);
+      return describeDuplicate(key, send, original, context);
     }
     if (!hasAskedRun || route.getEpoch() != address.getEpoch()) {
       return createRedirection(route);
@@ -139,7 +160,12 @@ final class KeySends {
   }
 
   /** Describes an event that no run is known to have, or whose run has been purged. */
-  private static CommandResult describeDuplicate(Run key, SendEvent send, KeyReference original) {
+  private static CommandResult describeDuplicate(
+      Run key, SendEvent send, KeyReference original, LogContext context) {
+    boolean hasNoHolder =
+        original.getSequence() == 0
+            && (!KeyReferences.isQueued(key, original)
+                || isOnlyForSubscribers(send, original.getSubscriberCount()));
     StoredEvent event = original.getEvent();
     boolean isEqual =
         event.getName().equals(send.getName())
@@ -153,7 +179,8 @@ final class KeySends {
         .setKey(
             KeyAnswer.newBuilder()
                 .setRunId(original.getRun().getRunId())
-                .setSubscriberCount(original.getSubscriberCount()))
+                .setSubscriberCount(original.getSubscriberCount())
+                .setHasNoHolder(hasNoHolder && isRequest(send, context)))
         .build();
   }
 

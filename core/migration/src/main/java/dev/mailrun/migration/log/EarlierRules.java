@@ -118,6 +118,16 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean reportsRequestsWithoutReply() {
+    return version >= 5;
+  }
+
+  @Override
+  public boolean keepsReferencesWithHolders() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean extendsCrashBackoff() {
     return version >= 4;
   }

@@ -1,0 +1,179 @@
+package dev.mailrun.engine.key;
+
+import static dev.mailrun.engine.Commands.createCommit;
+import static dev.mailrun.engine.Commands.createPayload;
+import static dev.mailrun.engine.Commands.createWait;
+import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_CLAIM;
+import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_RELEASE;
+import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_SUBSCRIBE;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_REPLY;
+import static dev.mailrun.protocol.ReplyState.REPLY_STATE_EXPIRED;
+import static dev.mailrun.protocol.ReplyState.REPLY_STATE_NONE;
+import static dev.mailrun.protocol.ReplyState.REPLY_STATE_PENDING;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.engine.TestRun;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.EraseRun;
+import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.Queries;
+import dev.mailrun.protocol.Query;
+import dev.mailrun.protocol.ReplyState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key deduplicates the events of a holder for as long as that run exists. */
+class KeyRetentionTest extends KeyTestBase {
+  private void setRetention(long millis) {
+    partition.setPolicy(partition.engine.getPolicy().toBuilder().setRunRetentionMs(millis));
+  }
+
+  /** Returns a holder that has read the event "a". */
+  private TestRun startHolder() {
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    send("a", false);
+    holder.openWait(createWait("scan"));
+    return holder;
+  }
+
+  private void assertFirstHasEvent() {
+    assertThat(send("a", true)).isEqualTo("DUPLICATE first 1");
+  }
+
+  @Test
+  void longerRetentionAppliesToAHolderThatWasAlreadyAsked() {
+    TestRun holder = startHolder();
+    advanceTime(RETENTION_MILLIS / 2);
+    holder.complete();
+    advanceTime(RETENTION_MILLIS / 2);
+    setRetention(10 * RETENTION_MILLIS);
+    advanceTime(RETENTION_MILLIS);
+
+    startMember("second", KEY_OPERATION_CLAIM);
+    assertFirstHasEvent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wrongCorrectionOfTimeShortensNoRetention(boolean isHandedOver) {
+    partition.correctTime(-RETENTION_MILLIS);
+    startHolder().complete();
+    if (isHandedOver) {
+      startMember("second", KEY_OPERATION_CLAIM);
+    }
+    advanceTime(2 * RETENTION_MILLIS - 1);
+
+    assertThat(partition.getRun("first").exists()).isTrue();
+    assertFirstHasEvent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceIdLastsWhileItsEventIsADeadLetterOfAHolder(boolean isHandedOver) {
+    run.complete();
+    TestRun holder = startHolder();
+    holder.fail();
+    if (isHandedOver) {
+      startMember("second", KEY_OPERATION_CLAIM).complete();
+    }
+    for (int count = 0; count < 4; count++) {
+      advanceTime(RETENTION_MILLIS);
+      assertFirstHasEvent();
+    }
+
+    holder.acknowledge(1);
+    advanceTime(RETENTION_MILLIS);
+    advanceTime(0);
+    assertThat(partition.exportRows()).isEmpty();
+  }
+
+  @Test
+  void referenceIdsOfTwoEarlierHoldersExpireSeparately() {
+    startHolder().fail();
+    TestRun second = startMember("second", KEY_OPERATION_CLAIM);
+    send("b", false);
+    second.fail();
+    startMember("third", KEY_OPERATION_CLAIM);
+    advanceTime(RETENTION_MILLIS);
+    second.acknowledge(1);
+    advanceTime(RETENTION_MILLIS);
+    advanceTime(RETENTION_MILLIS);
+
+    assertFirstHasEvent();
+    assertThat(send("b", false)).isEqualTo("ACCEPTED third 1");
+  }
+
+  @Test
+  void bufferedEventOfALongLivedHolderIsADuplicateAtTheNextHolder() {
+    send("a", true);
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    advanceTime(2 * RETENTION_MILLIS);
+    perform(holder, KEY_OPERATION_RELEASE);
+    advanceTime(2 * RETENTION_MILLIS);
+    advanceTime(2 * RETENTION_MILLIS);
+
+    startMember("second", KEY_OPERATION_CLAIM);
+    assertFirstHasEvent();
+  }
+
+  @Test
+  void longerRetentionKeepsAnAcknowledgedDeadLetterOfTheKey() {
+
+    send("b", true);
+    advanceTime(BUFFER_TIMEOUT_MILLIS);
+    partition.now += RETENTION_MILLIS - BUFFER_TIMEOUT_MILLIS - 1;
+    partition.getRun(RECORD_ID).acknowledge(1);
+    advanceTime(1);
+    setRetention(10 * RETENTION_MILLIS);
+    advanceTime(RETENTION_MILLIS);
+    assertThat(partition.getRun(RECORD_ID).acknowledge(1).getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  private ReplyState request(String referenceId, boolean buffer) {
+    Command.Builder attempt = route(referenceId, buffer).toBuilder();
+    attempt.getSendBuilder().setAwaitsReply(true);
+    CommandResult result = follow(attempt.build());
+    if (!result.hasReplyAddress()) {
+      return Queries.describeUnaddressedReply(result).getReplyState();
+    }
+    Query query = Queries.createReplyQuery(result.getReplyAddress(), 0);
+    return partition.getRun(query.getRunId()).query(query.toBuilder()).getReplyState();
+  }
+
+  @Test
+  void replyOfAnErasedHolderIsExpired() {
+    TestRun holder = startHolder();
+    var reply =
+        MarkerEntry.newBuilder()
+            .setKind(MARKER_KIND_REPLY)
+            .setName("scan")
+            .setValue(1)
+            .setReply(createPayload("ok"));
+    holder.commit(createCommit(HistoryEntry.newBuilder().setMarker(reply).build()));
+    holder.complete();
+    holder.apply(Command.newBuilder().setErase(EraseRun.getDefaultInstance()));
+
+    assertThat(request("a", false)).isEqualTo(REPLY_STATE_EXPIRED);
+  }
+
+  @Test
+  void requestThatNoHolderCanGetHasNoReply() {
+    assertThat(request("expires", true)).isEqualTo(REPLY_STATE_PENDING);
+    advanceTime(BUFFER_TIMEOUT_MILLIS);
+    assertThat(request("expires", true)).isEqualTo(REPLY_STATE_NONE);
+
+    assertThat(request("early", true)).isEqualTo(REPLY_STATE_PENDING);
+    startMember("subscriber", KEY_OPERATION_SUBSCRIBE);
+    assertThat(request("early", true)).isEqualTo(REPLY_STATE_NONE);
+
+    assertThat(request("a", false)).isEqualTo(REPLY_STATE_NONE);
+    assertThat(request("a", false)).isEqualTo(REPLY_STATE_NONE);
+    assertThat(request("b", true)).isEqualTo(REPLY_STATE_PENDING);
+    serveKey();
+    assertThat(request("b", true)).isEqualTo(REPLY_STATE_NONE);
+  }
+}
