@@ -8,6 +8,9 @@ public final class EventReads {
   /** An upper bound of the serialized size that {@link #addStep} produces. */
   public static final int MAX_STEPS_BYTES = MAX_STEP_NAME_BYTES + 2 * Limits.MAX_NAME_BYTES;
 
+  /** The name of the marker of a decoding error inside the attempt whose entry follows it. */
+  public static final String NEXT_STEP_MARKER_NAME = "in next step";
+
   private EventReads() {}
 
   public static void addStep(CompletedSteps.Builder steps, String name) {

@@ -35,6 +35,7 @@ import dev.mailrun.protocol.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -195,7 +196,9 @@ final class LocalPartition {
             recordId, key -> KeyFanOut.listFirstDeliveries(requireNonNull(key.getRun()), time));
     List<KeyReceipt> receipts =
         deliveries.stream()
-            .map(delivery -> requireNonNull(delivery.createReceipt(apply(delivery.command()))))
+            .map(delivery -> delivery.createReceipt(apply(delivery.command())))
+            // A run defers its queued events while its reset is pending.
+            .filter(Objects::nonNull)
             .toList();
     apply(KeyDelivery.createMaintenance(recordId, receipts));
   }

@@ -299,7 +299,13 @@ final class PartitionState implements CommandTarget {
     Run archived = Archiver.archiveRun(run, context);
     if (archived == null) {
       run.record.getArchiveBuilder().setOversized(true);
-      storeRun(handle, run);
+      if (context.rules().reportsOnlyChanges()) {
+        // The caller may have recorded the run's transitions, which the handle does not yet show.
+        Retention.updateSchedule(run, context);
+        handle.update(run);
+      } else {
+        storeRun(handle, run);
+      }
     } else {
       archive.recordRun(archived);
       handle.update(archived);

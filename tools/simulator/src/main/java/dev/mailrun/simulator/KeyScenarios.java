@@ -119,6 +119,7 @@ final class KeyScenarios {
   static void runUntilExpiry(Simulation simulation) {
     var scenario = new KeyScenarios(simulation);
     scenario.repeatSendsAndCheck();
+    scenario.audit.acknowledgeDeadLettersOfRuns();
     // A late repetition can leave a last holder, which the key asks and then keeps for a retention.
     simulation.cluster.waitUntil(
         "no key has a row",

@@ -41,6 +41,8 @@ public final class TimeoutsCommand {
     final void printText(JsonNode answer, PrintWriter output) {
       if (cluster) {
         output.println(confirmation + "the cluster");
+      } else if (answer.path("outcome").asText().equals("unchanged")) {
+        output.println(action.equals("hold") ? "The run was already held" : "The run was not held");
       } else {
         super.printText(answer, output);
       }

@@ -1,5 +1,10 @@
 package dev.mailrun.engine.child;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
+
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.ChildStop;
 import dev.mailrun.engine.format.ChildStopStack;
 import dev.mailrun.engine.format.ChildStopStackOrBuilder;
@@ -40,7 +45,7 @@ public final class ChildStops {
   /** Applies the parent close policy of {@code child}, which has started, now or at the close. */
   public static void recordStart(Run parent, StartChildEntryOrBuilder child) {
     if (child.getParentClosePolicyValue() == 0
-        || Children.hasOutcome(parent, child.getInstanceId())) {
+        || Children.hasFinalOutcome(parent, child.getInstanceId())) {
       return;
     }
     ChildStop stop =
@@ -66,8 +71,8 @@ public final class ChildStops {
   }
 
   /**
-   * Forgets the child whose outcome {@code send} is. One in an older page is skipped when that is
-   * read.
+   * Forgets the child whose final outcome {@code send} is. One in an older page is skipped when
+   * that is read.
    */
   public static void recordOutcome(Run parent, SendEvent send) {
     if (!parent.record.hasChildStops() || !Mailbox.isChildOutcomeName(send.getName())) {
@@ -110,7 +115,8 @@ public final class ChildStops {
   }
 
   /**
-   * Moves a bounded number of due stops to the batch, except those of children that have closed.
+   * Moves a bounded number of due stops to the batch, except those of children that have closed for
+   * good.
    */
   public static void refillBatch(Run parent) {
     if (!isRefillDue(parent)) {
@@ -130,7 +136,7 @@ public final class ChildStops {
         parent.payloads.deleteExternal(externalId);
       }
       stack.getTopList().stream()
-          .filter(stop -> !Children.hasOutcome(parent, stop.getInstanceId()))
+          .filter(stop -> !Children.hasFinalOutcome(parent, stop.getInstanceId()))
           .forEach(state::addSending);
       stack.clearTop();
     }
@@ -151,7 +157,12 @@ public final class ChildStops {
   }
 
   /** Every final answer means that the child is cancelling, closed or purged. */
-  public static void recordAnswers(Run parent, List<ChildAnswer> answers) {
+  public static void recordAnswers(Run parent, List<ChildAnswer> answers, LogContext context) {
+    if (parent.record.getResetOrBuilder().hasFailure()
+        && context.rules().stopsResettableChildren()
+        && isStoppedByPolicy(parent, answers)) {
+      parent.record.getResetBuilder().getFailureBuilder().setStoppedChildren(true);
+    }
     Set<String> runIds = new HashSet<>();
     answers.forEach(answer -> runIds.add(answer.getRunId()));
     StoredChildStops.Builder state = parent.record.getChildStopsBuilder();
@@ -161,6 +172,39 @@ public final class ChildStops {
         .clearSending()
         .addAllSending(remaining)
         .setCompletedDeliveryCount(state.getCompletedDeliveryCount() + 1);
+  }
+
+  /** An earlier attempt of the stop may be what has closed a cancelled child. */
+  private static boolean isStoppedByPolicy(Run parent, List<ChildAnswer> answers) {
+    Set<String> stoppedRunIds = new HashSet<>();
+    for (ChildAnswer answer : answers) {
+      if (answer.getResult().getCode() == RESULT_CODE_OK
+          || answer.getResult().getRunStatus() == RUN_STATUS_CANCELLED) {
+        stoppedRunIds.add(answer.getRunId());
+      }
+    }
+    // The answer of a run ID is that to its first stop in the batch.
+    for (ChildStop stop : getState(parent).getSendingList()) {
+      if (stoppedRunIds.remove(stop.getRunId())
+          && stop.getPolicy() != ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Records that a stop by its parent has found {@code child} closed, if a reset could otherwise
+   * reopen it. Returns whether the record has changed.
+   */
+  public static boolean recordStopOfClosedChild(Run child, LogContext context) {
+    if (child.getStatus() != RUN_STATUS_FAILED
+        || child.record.getHistoryPurged()
+        || !context.rules().stopsResettableChildren()) {
+      return false;
+    }
+    child.record.getResetBuilder().setIsStoppedByParent(true);
+    return true;
   }
 
   /** Returns whether {@code run} is the child that {@code request} names. */

@@ -52,7 +52,9 @@ public abstract class RunCommandHandler implements CommandHandler {
     }
     RunRecord previous = run.record.build();
     Outcome outcome = applyToRun(run, command, partition.getContext());
-    if (outcome.changedRun() && !run.record.build().equals(previous)) {
+    if (outcome.changedRun()
+        && !outcome.result().getUnchanged()
+        && !run.record.build().equals(previous)) {
       partition.recordOperation(run, action, command.getTokenName());
     }
     return outcome;

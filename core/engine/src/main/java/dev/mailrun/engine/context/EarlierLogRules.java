@@ -136,6 +136,33 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether the feed omits repeated closes, and holds and releases without an effect. */
+  default boolean reportsOnlyChanges() {
+    return true;
+  }
+
+  /**
+   * Returns whether a reset takes the queued events of its keys only once it has reopened its run,
+   * needs force after one has expired, and checks the keys in a dry run too.
+   */
+  default boolean reservesKeysAtReset() {
+    return true;
+  }
+
+  /** Returns whether a stop reaches a child that has failed, and counts only if it took effect. */
+  default boolean stopsResettableChildren() {
+    return true;
+  }
+
+  /**
+   * Returns whether a reset also restores the last read, the names that were closed only with the
+   * mailbox and the state before version 4, withdraws the decoding errors of its step, and holds
+   * timeouts only if it is asked to.
+   */
+  default boolean restoresWholeState() {
+    return true;
+  }
+
   /** Returns whether a key tells the sender of a request that no reply can follow. */
   default boolean reportsRequestsWithoutReply() {
     return true;

@@ -5,6 +5,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Task;
 
 /**
@@ -14,9 +15,6 @@ import dev.mailrun.protocol.Task;
  */
 public interface RunUpgrader {
   RunUpgrader NONE = new RunUpgrader() {};
-
-  /** A command ends its search for a last read once it has read this many entries and events. */
-  int MAX_SEARCHED_ITEMS = 4_096;
 
   /**
    * Converts {@code record}, and returns whether it changed. The engine calls it when it decodes a
@@ -30,18 +28,20 @@ public interface RunUpgrader {
   /** Converts a copy of a stored record for a backup, which lacks the partition's metadata. */
   default void exportRecord(RunRecord.Builder record, PartitionClock clock) {}
 
-  /** Returns whether {@link #recoverLastRead} reads the history. */
+  /** Returns whether {@link #recoverLastRead} may read the history. */
   default boolean isReadSearchNeeded(Run run) {
     return false;
   }
 
   /**
    * Begins to search the history for a last read that the record lacks, before the generation ends.
-   * While {@code RunRecord.read_search} is present, purges call {@link #continueReadSearch}.
    */
   default void recoverLastRead(Run run, LogContext context) {}
 
-  default void continueReadSearch(Run run, LogContext context) {}
+  /** Returns whether {@code entry} may be from before version 4, which recorded no prior states. */
+  default boolean mayLackPriorState(Run run, HistoryEntry entry) {
+    return false;
+  }
 
   /**
    * Tells the worker of {@code task} what is known of the codec of a generation that records none.

@@ -132,7 +132,7 @@ public final class Withdrawal {
 
   /** Makes the events of a discarded entry unread, which follow those of all earlier entries. */
   public static void withdrawRead(Run run, HistoryEntry entry) {
-    if (entry.hasCloseMailbox() || EventReads.isEventWait(entry.getWait())) {
+    if (isRead(entry)) {
       run.record.clearLastRead();
     }
     for (MailboxEvent recorded : BlockGroups.getEvents(entry).reversed()) {
@@ -143,6 +143,11 @@ public final class Withdrawal {
         run.mailbox.markUnread(recorded.getSequence(), event.toBuilder());
       }
     }
+  }
+
+  /** Returns whether {@code entry} ends the last read, and begins another. */
+  public static boolean isRead(HistoryEntry entry) {
+    return entry.hasCloseMailbox() || EventReads.isEventWait(entry.getWait());
   }
 
   private static void addToLastRead(Run run, int countDelta) {

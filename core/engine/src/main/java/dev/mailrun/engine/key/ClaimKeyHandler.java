@@ -61,7 +61,8 @@ public final class ClaimKeyHandler extends RunCommandHandler {
   @Override
   protected Outcome applyToAbsentRun(CommandTarget partition, RunHandle handle, Command command) {
     LogContext context = partition.getContext();
-    if (command.getClaimKey().getOperation() == KEY_OPERATION_RELEASE) {
+    if (command.getClaimKey().getOperation() == KEY_OPERATION_RELEASE
+        || command.getClaimKey().getDryRun()) {
       context.deliveries().recordRefusalWithoutRun(command);
       return Outcome.unchanged(RunResults.OK);
     }

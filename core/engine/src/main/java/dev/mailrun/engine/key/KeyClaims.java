@@ -36,6 +36,9 @@ final class KeyClaims {
   private static final CommandResult TOO_MANY_SUBSCRIBERS =
       Results.create(RESULT_CODE_QUOTA_EXCEEDED, "The key has too many subscribers");
 
+  private static final CommandResult RESERVED =
+      RunResults.OK.toBuilder().setKey(KeyAnswer.newBuilder().setHasQueuedEvents(true)).build();
+
   private KeyClaims() {}
 
   static CommandResult applyClaim(Run key, Command command, boolean isNewKey, LogContext context) {
@@ -83,12 +86,18 @@ final class KeyClaims {
       if (state.getBucketsCount() > 0) {
         return DELIVERY_PENDING;
       }
+      if (context.rules().reservesKeysAtReset()) {
+        KeyRedirections.recordExpiredEvents(key);
+      }
       CommandResult refusal =
           claim.getRefusesRedirection()
               ? KeyRedirections.findRefusal(state, claim.getMember())
               : null;
       if (refusal != null) {
         return refusal;
+      }
+      if (claim.getDryRun()) {
+        return RunResults.OK;
       }
       KeyRedirections.recordHolder(state, claim.getMember());
       state
@@ -99,9 +108,15 @@ final class KeyClaims {
       KeyRecords.advanceEpoch(key);
     }
     return state.getHolder().getMember().equals(claim.getMember())
-            && !KeyRecords.isHolderReceiving(key)
-        ? RunResults.OK
+        ? answerMember(claim, KeyRecords.isHolderReceiving(key))
         : referToHolder(key);
+  }
+
+  private static CommandResult answerMember(ClaimKey claim, boolean hasQueuedEvents) {
+    if (!hasQueuedEvents) {
+      return RunResults.OK;
+    }
+    return claim.getReserves() ? RESERVED : DELIVERY_PENDING;
   }
 
   private static CommandResult subscribe(
@@ -121,6 +136,9 @@ final class KeyClaims {
           || receivers.size() >= Subscribers.MAX_BUCKET_SIZE) {
         KeyRecords.raiseFence(key, claim.getDeliveryStamp());
         return TOO_MANY_SUBSCRIBERS;
+      }
+      if (claim.getDryRun()) {
+        return RunResults.OK;
       }
       boolean getsBuffered = subscriberCount == 0 && state.getBufferedEnd() > getBufferStart(state);
       if (getsBuffered && state.getBucketsCount() > 0) {
@@ -144,7 +162,7 @@ final class KeyClaims {
         KeyRecords.advanceEpoch(key);
       }
     }
-    return receiver.getPosition() < receiver.getStart() ? DELIVERY_PENDING : RunResults.OK;
+    return answerMember(claim, receiver.getPosition() < receiver.getStart());
   }
 
   /** Returns a receiver that gets all buffered events. */

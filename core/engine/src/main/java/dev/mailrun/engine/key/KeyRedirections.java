@@ -3,12 +3,14 @@ package dev.mailrun.engine.key;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RESET_REFUSED;
 
 import dev.mailrun.engine.format.KeyRecord;
+import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.KeyMember;
+import dev.mailrun.protocol.Keys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a run that is being reset whether its key has brought events to another run meanwhile. */
+/** Tells a run that is being reset whether events of its key have gone elsewhere meanwhile. */
 final class KeyRedirections {
   /** A holder that is forgotten needs force, although no event was redirected. */
   private static final int MAX_LATER_HOLDER_COUNT = 16;
@@ -21,6 +23,21 @@ final class KeyRedirections {
         .setLastReceiverId(member.getRunId())
         .clearLaterHolderInstanceIds()
         .addLaterHolderInstanceIds(member.getInstanceId());
+  }
+
+  /**
+   * Precedes a claim. Records that all earlier holders have missed an event if one has become a
+   * dead letter since the last claim, unless a run has refused it. A holder's refusals precede the
+   * expiries after it has left, so the last dead letter decides.
+   */
+  static void recordExpiredEvents(Run key) {
+    KeyRecord.Builder state = key.record.getKeyRecordBuilder();
+    long letterCount = key.mailbox.getEventCount();
+    if (letterCount > state.getExaminedLetterCount()
+        && key.mailbox.getEvent(letterCount).getRefusedByRunId().isEmpty()) {
+      state.setLastReceiverId(key.runId).clearLaterHolderInstanceIds();
+    }
+    state.setExaminedLetterCount(letterCount);
   }
 
   static void recordHolder(KeyRecord.Builder state, KeyMember member) {
@@ -43,7 +60,9 @@ final class KeyRedirections {
         .setCode(RESULT_CODE_RESET_REFUSED)
         .setPermanent(true)
         .setMessage(
-            "has brought events to run \"%s\", or may have; set force to claim it anyway"
+            (Keys.isRecordId(state.getLastReceiverId())
+                    ? "had buffered events that became dead letters of run \"%s\"; set force to claim it anyway, and then re-send them"
+                    : "has brought events to run \"%s\", or may have; set force to claim it anyway")
                 .formatted(state.getLastReceiverId()))
         .build();
   }

@@ -8,6 +8,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.Membership;
@@ -117,12 +118,44 @@ public final class Memberships {
     }
     if (run.record.hasOpenDelivery() && run.history.getOpenDelivery().hasKey()) {
       resolveOperation(run, run.history.getOpenDelivery(), RESULT_CODE_RUN_CLOSED, now);
-      // The answer to an attempt in flight must not complete the next message.
-      run.record.setCompletedDeliveryCount(run.record.getCompletedDeliveryCount() + 1);
+      abandonMessage(run);
+    } else if (getState(run).getAwaitsQueuedEvents()) {
+      run.record.getKeysBuilder().clearAwaitsQueuedEvents().clearStep();
+      abandonMessage(run);
     }
     List<Membership> subscriptions =
         getState(run).getMembershipsList().stream().filter(Membership::getIsSubscription).toList();
     run.record.getKeysBuilder().clearMemberships().addAllMemberships(subscriptions);
+  }
+
+  /** The answer to an attempt in flight must not complete the next message. */
+  private static void abandonMessage(Run run) {
+    run.record.setCompletedDeliveryCount(run.record.getCompletedDeliveryCount() + 1);
+  }
+
+  /** Confirms the memberships of a reset that reopens its run, except those with queued events. */
+  public static void confirmReserved(Run run) {
+    for (Membership.Builder membership : run.record.getKeysBuilder().getMembershipsBuilderList()) {
+      membership.setIsPending(membership.getHasQueuedEvents()).clearHasQueuedEvents();
+    }
+    updateAwaitedEvents(run);
+  }
+
+  /** Keeps a run that a reset has reopened from its handler while a membership is pending. */
+  public static void updateAwaitedEvents(Run run) {
+    run.record.getKeysBuilder().setAwaitsQueuedEvents(findPending(run) != null);
+  }
+
+  private static @Nullable Membership findPending(Run run) {
+    return getState(run).getMembershipsList().stream()
+        .filter(Membership::getIsPending)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether the run has a message for a key that is no history entry. */
+  public static boolean hasMessageWithoutEntry(Run run) {
+    return getState(run).getAwaitsQueuedEvents() || hasMessageWhileClosed(run);
   }
 
   /** Returns whether a closed run has a subscription to end, or a key to claim for a reset. */
@@ -133,8 +166,11 @@ public final class Memberships {
         && reset.getRefusal().isEmpty();
   }
 
-  /** Returns the operation of the message that {@link #hasMessageWhileClosed} announces. */
-  public static KeyEntry getOperationWhileClosed(Run run) {
+  /** Returns the operation of the message that {@link #hasMessageWithoutEntry} announces. */
+  public static KeyEntry getOperationWithoutEntry(Run run) {
+    if (!run.isClosed()) {
+      return toClaim(requireNonNull(findPending(run)));
+    }
     Membership membership =
         getState(run)
             .getMemberships(run.record.getResetOrBuilder().getPendingOrBuilder().getGrantedCount());

@@ -41,6 +41,9 @@ public final class CancelHandler extends RunCommandHandler {
         && !ChildStops.isAddressee(run, command.getCancel().getParent())) {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
+    if (command.getCancel().hasParent() && ChildStops.recordStopOfClosedChild(run, context)) {
+      return Outcome.changed(RunResults.createRunClosed(run));
+    }
     if (run.record.getHasReplacedFailure() && run.record.getParked()) {
       // With the cancellation, the handler's failure closes the run.
       Parking.resumeRun(run, context);

@@ -14,6 +14,7 @@ import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.LastReads;
+import dev.mailrun.engine.deadletter.ReadSearches;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.format.Cancellation;
 import dev.mailrun.engine.item.CodecMarks;
@@ -170,7 +171,7 @@ public final class Lifecycle {
       Children.recordContinueAsNew(run);
     }
     StartConflicts.retainInputDigest(run, context);
-    discardHistory(run, context);
+    ReadSearches.discardHistory(run, context);
     run.payloads.beginCodecMarks(run.mailbox.getEventCount());
     Payload nextInput = CodecMarks.markIf(CodecMarks.hasEarlierWriter(run.record), input);
     if (run.record.getInput().hasHeaders()) {
@@ -184,20 +185,6 @@ public final class Lifecycle {
     if (isCancellationDelivered(run)) {
       run.record.setCancellation(CANCELLATION_REQUESTED);
     }
-  }
-
-  /** Discards the history of a generation that has continued as new, once no search needs it. */
-  public static void discardHistory(Run run, LogContext context) {
-    if (run.record.hasReadSearch()) {
-      // The quota is free at once.
-      run.record.clearHistoryBytes().clearReadBytes();
-      run.record.getReadSearchBuilder().setDiscardsHistory(true);
-      return;
-    }
-    if (context.rules().tracksLastReads()) {
-      LastReads.recordContinueAsNew(run, context);
-    }
-    run.history.discardAll();
   }
 
   /** Closes a run whose handler has finished with every event that it read. */

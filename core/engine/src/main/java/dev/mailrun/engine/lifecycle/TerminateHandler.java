@@ -58,6 +58,9 @@ public final class TerminateHandler extends RunCommandHandler {
         && !ChildStops.isAddressee(run, command.getTerminate().getParent())) {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
+    if (command.getTerminate().hasParent() && ChildStops.recordStopOfClosedChild(run, context)) {
+      return Outcome.changed(RunResults.createRunClosed(run));
+    }
     return Outcome.changedIfOk(Lifecycle.terminateRun(run, command.getTerminate(), context));
   }
 }

@@ -13,6 +13,7 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.KeyStep;
 import dev.mailrun.engine.format.Membership;
 import dev.mailrun.engine.format.PendingReset;
+import dev.mailrun.engine.format.PendingResetOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Identifiers;
@@ -76,7 +77,7 @@ public final class KeyMessages {
     if (run.record.hasOpenDelivery()) {
       return getStep(run).hasAddress() || run.history.getOpenDelivery().hasKey();
     }
-    return !run.record.getParentNotificationPending() && Memberships.hasMessageWhileClosed(run);
+    return !run.record.getParentNotificationPending() && Memberships.hasMessageWithoutEntry(run);
   }
 
   static Delivery buildDelivery(Run run, long deliveryId) {
@@ -125,6 +126,8 @@ public final class KeyMessages {
             .setRefusesRedirection(
                 run.hasPendingReset()
                     && !run.record.getReset().getPending().getRequest().getForce());
+    PendingResetOrBuilder reset = run.record.getResetOrBuilder().getPendingOrBuilder();
+    claim.setReserves(reset.getReservesKeys()).setDryRun(reset.getRequest().getDryRun());
     if (getStep(run).hasHandover()) {
       claim.setHandover(getStep(run).getHandover());
     }
@@ -157,6 +160,7 @@ public final class KeyMessages {
       // The membership stays pending, so that senders wait for the result of the reset.
       PendingReset.Builder reset = run.record.getResetBuilder().getPendingBuilder();
       reset.setGrantedCount(reset.getGrantedCount() + 1);
+      Memberships.setMembership(run, membership.setHasQueuedEvents(details.getHasQueuedEvents()));
     } else if (run.hasPendingReset()) {
       refuseReset(
           run,
@@ -185,16 +189,22 @@ public final class KeyMessages {
   }
 
   private static void resolveOperation(Run run, ResultCode result, LogContext context) {
-    if (!run.isClosed()) {
-      Memberships.resolveOperation(run, run.history.getOpenDelivery(), result, context.now());
-      run.record.setDispatchAt(context.now());
+    if (run.isClosed()) {
+      return;
     }
+    if (run.record.hasOpenDelivery()) {
+      Memberships.resolveOperation(run, run.history.getOpenDelivery(), result, context.now());
+    } else {
+      run.record.getKeysBuilder().clearStep();
+      Memberships.updateAwaitedEvents(run);
+    }
+    run.record.setDispatchAt(context.now());
   }
 
   private static KeyEntry getOperation(Run run) {
     return run.record.hasOpenDelivery()
         ? run.history.getOpenDelivery().getKey()
-        : Memberships.getOperationWhileClosed(run);
+        : Memberships.getOperationWithoutEntry(run);
   }
 
   private static Command buildSend(Run run) {

@@ -61,7 +61,7 @@ public final class Outbox {
   private static boolean hasDerivedMessage(Run run) {
     return run.record.hasOpenDelivery()
         || run.record.getParentNotificationPending()
-        || Memberships.hasMessageWhileClosed(run)
+        || Memberships.hasMessageWithoutEntry(run)
         || run.record.getForwarding().getNextFound();
   }
 
@@ -143,7 +143,7 @@ public final class Outbox {
     long deliveryId = completion.getDeliveryId();
     if (deliveryId == ChildStops.getDeliveryId(run)
         && completion.getInstanceId() == record.getInstanceId()) {
-      ChildStops.recordAnswers(run, completion.getChildAnswersList());
+      ChildStops.recordAnswers(run, completion.getChildAnswersList(), context);
       return RunResults.OK;
     }
     if (Erasures.hasLabelsInFeed(run)

@@ -159,6 +159,7 @@ public final class Run {
         && !isKey()
         && !history.hasOpenEntry()
         && !record.getAwaitingForwards()
+        && !record.getKeysOrBuilder().getAwaitsQueuedEvents()
         && !record.hasReadSearch();
   }
 

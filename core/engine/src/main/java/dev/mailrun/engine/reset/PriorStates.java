@@ -34,7 +34,11 @@ public final class PriorStates {
       return;
     }
     for (String name : listClosedNames(entry)) {
-      long closesAt = EventDeadlines.findClosingTime(run, name);
+      // A reset can reopen the mailbox too, so its state says nothing about the name.
+      long closesAt =
+          context.rules().restoresWholeState()
+              ? EventDeadlines.findOwnClosingTime(run, name)
+              : EventDeadlines.findClosingTime(run, name);
       if (closesAt != Long.MAX_VALUE) {
         run.record
             .getPriorStateBuilder()
@@ -63,7 +67,9 @@ public final class PriorStates {
       return;
     }
     FailureState.Builder failure = run.record.getResetBuilder().getFailureBuilder();
-    failure.setStoppedChildren(ChildStops.hasStopsAtClose(run));
+    // From version 5, the answers of the children tell whether a policy has stopped any.
+    failure.setStoppedChildren(
+        !context.rules().stopsResettableChildren() && ChildStops.hasStopsAtClose(run));
     for (Membership membership : run.record.getKeysOrBuilder().getMembershipsList()) {
       failure
           .addMembershipsBuilder()
@@ -108,7 +114,7 @@ public final class PriorStates {
   }
 
   /** Returns the names that {@code entry} closes, now or at a deadline. */
-  private static List<String> listClosedNames(HistoryEntry entry) {
+  static List<String> listClosedNames(HistoryEntry entry) {
     if (entry.getMarker().getKind() == MARKER_KIND_CLOSE_EVENT_AT) {
       return List.of(entry.getMarker().getName());
     }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** What a reset discards, once nothing forbids it. Planning does not change the run. */
 final class ResetPlan {
   private final int position;
-  private final List<HistoryEntry> discarded;
+  private List<HistoryEntry> discarded;
 
   /** The parallel steps at the position, if some of them keep their results. */
   private final @Nullable StepGroup retainedGroup;
@@ -47,13 +47,13 @@ final class ResetPlan {
     this.retainedGroup = group != null && group.isPartlyCompleted() ? group : null;
   }
 
-  static ResetPlan planReset(Run run, ResetRun request) throws Refusal {
+  static ResetPlan planReset(Run run, ResetRun request, LogContext context) throws Refusal {
     checkState(run, request);
     var tail = new HistoryTail(run.history);
     ResetPlan plan =
         request.hasPosition()
-            ? planAtPosition(tail, request.getPosition())
-            : planAtFailedStep(tail);
+            ? planAtPosition(tail, request.getPosition(), context)
+            : planAtFailedStep(tail, context);
     if (plan == null) {
       throw new Refusal("No step of the run has failed, so position is required");
     }
@@ -64,6 +64,10 @@ final class ResetPlan {
               .formatted(HistoryTail.MAX_ITEM_COUNT));
     }
     String risk = request.getForce() ? null : plan.findRisk(run, tail);
+    String stateRisk = plan.addMissingPriorStates(run, tail, context);
+    if (risk == null && !request.getForce()) {
+      risk = stateRisk;
+    }
     if (risk != null) {
       throw new Refusal(risk + "; set force to reset anyway");
     }
@@ -88,13 +92,13 @@ final class ResetPlan {
   }
 
   /** Plans new attempts for the failed step of an open run, or returns null if it has none. */
-  static @Nullable ResetPlan planRetry(Run run) throws Refusal {
+  static @Nullable ResetPlan planRetry(Run run, LogContext context) throws Refusal {
     var tail = new HistoryTail(run.history);
     StepGroup group = StepGroup.findLastFailed(tail);
     if (group == null) {
       return null;
     }
-    var plan = new ResetPlan(tail, group.firstPosition(), group);
+    var plan = planAtGroup(tail, group, context);
     String effect = plan.findDiscardedEffect();
     if (effect != null) {
       throw new Refusal(effect);
@@ -126,6 +130,10 @@ final class ResetPlan {
     if (record.getHistoryPurged()) {
       throw new Refusal("The history of the run is purged");
     }
+    if (record.getResetOrBuilder().getIsStoppedByParent()) {
+      throw new Refusal(
+          "The parent run has since cancelled the run, or has closed with a policy that stops it");
+    }
     if (Outbox.hasMessage(run)
         || ChildStops.isRefillDue(run)
         || UnreadEvents.isSearchingForForward(run)
@@ -134,12 +142,14 @@ final class ResetPlan {
     }
   }
 
-  private static @Nullable ResetPlan planAtFailedStep(HistoryTail tail) throws Refusal {
+  private static @Nullable ResetPlan planAtFailedStep(HistoryTail tail, LogContext context)
+      throws Refusal {
     StepGroup group = StepGroup.findLastFailed(tail);
-    return group == null ? null : new ResetPlan(tail, group.firstPosition(), group);
+    return group == null ? null : planAtGroup(tail, group, context);
   }
 
-  private static ResetPlan planAtPosition(HistoryTail tail, int position) throws Refusal {
+  private static ResetPlan planAtPosition(HistoryTail tail, int position, LogContext context)
+      throws Refusal {
     if (position > tail.getLength()) {
       throw new Refusal(
           "position %d exceeds the history length %d".formatted(position, tail.getLength()));
@@ -149,7 +159,34 @@ final class ResetPlan {
     }
     // A step's attempts, and the steps of a parallel group, are discarded together.
     StepGroup group = StepGroup.findEnclosing(tail, position);
-    return new ResetPlan(tail, group == null ? position : group.firstPosition(), group);
+    return group == null ? new ResetPlan(tail, position, null) : planAtGroup(tail, group, context);
+  }
+
+  private static ResetPlan planAtGroup(HistoryTail tail, StepGroup group, LogContext context)
+      throws Refusal {
+    int position = group.firstPosition();
+    // In a partly completed group, a step that keeps its result may have had the decoding error.
+    while (context.rules().restoresWholeState()
+        && !group.isPartlyCompleted()
+        && StepGroup.isErrorInNextStep(tail.getEntry(position - 1))) {
+      position--;
+    }
+    return new ResetPlan(tail, position, group);
+  }
+
+  /** Completes the prior states of the discarded entries. Returns why that needs force, or null. */
+  private @Nullable String addMissingPriorStates(Run run, HistoryTail tail, LogContext context) {
+    var states = new MissingPriorStates(run, tail, position);
+    discarded =
+        discarded.stream()
+            .map(
+                entry ->
+                    context.rules().restoresWholeState()
+                            && context.upgrader().mayLackPriorState(run, entry)
+                        ? states.addPriorState(entry)
+                        : entry)
+            .toList();
+    return states.findRisk();
   }
 
   /** Returns why the reset needs force, or null. */

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stages of a reset. One without keys takes a single log entry. Otherwise the run stays closed
- * while its outbox claims the keys, and a later entry plans the reset again and applies or refuses
- * it. That is the client's next attempt or a purge, whichever comes first.
+ * while its outbox reserves the keys, and a later entry plans the reset again and applies or
+ * refuses it. That is the client's next attempt or a purge, whichever comes first. The reopened run
+ * then takes the queued events of its keys, before its handler executes.
+ *
+ * <p>A dry run has the same first stage, in which the keys answer without a reservation.
  */
 public final class Resets {
   private Resets() {}
@@ -37,6 +40,9 @@ public final class Resets {
       return new Outcome(recorded, hasFinishedPending);
     }
     try {
+      if (run.record.getResetOrBuilder().getPending().getRequest().getDryRun()) {
+        return new Outcome(createInProgress(run), hasFinishedPending);
+      }
       if (run.hasPendingReset()) {
         throw new Refusal("Another reset of the run is in progress");
       }
@@ -45,10 +51,11 @@ public final class Resets {
         return new Outcome(createSuccess(run, position), !request.getDryRun());
       }
       ResetPlan plan = planReset(run, request, context);
-      if (request.getDryRun()) {
+      if (!request.getDryRun()) {
+        run.record.getResetBuilder().setTokenName(tokenName);
+      } else if (!context.rules().reservesKeysAtReset() || plan.listMemberships(run).isEmpty()) {
         return new Outcome(createSuccess(run, plan.getPosition()), hasFinishedPending);
       }
-      run.record.getResetBuilder().setTokenName(tokenName);
       beginReset(run, plan, request, context);
       return Outcome.changed(requireNonNull(findRecordedAnswer(run, request.getRequestToken())));
     } catch (Refusal refusal) {
@@ -75,17 +82,25 @@ public final class Resets {
       }
       // An operator may have re-sent a dead letter meanwhile.
       ResetPlan plan = planReset(run, pending.getRequest(), context);
-      run.record
-          .getKeysBuilder()
-          .getMembershipsBuilderList()
-          .forEach(Membership.Builder::clearIsPending);
-      reopenRun(run, plan, pending.getRequest(), context);
+      if (pending.getRequest().getDryRun()) {
+        run.record
+            .getResetBuilder()
+            .setDryRunToken(pending.getRequest().getRequestToken())
+            .setDryRunPosition(plan.getPosition());
+      } else {
+        Memberships.confirmReserved(run);
+        reopenRun(run, plan, pending.getRequest(), context);
+      }
     } catch (Refusal refusal) {
       Memberships.releaseAll(run, context.now());
       run.record
           .getResetBuilder()
           .setRefusedToken(pending.getRequest().getRequestToken())
           .setRefusal(refusal.getReason());
+    }
+    if (pending.getRequest().getDryRun()) {
+      // No key has granted them, so no subscription needs to be ended.
+      run.record.getKeysBuilder().clearMemberships();
     }
     run.record.getResetBuilder().clearPending();
     run.record.getKeysBuilder().clearStep();
@@ -97,7 +112,7 @@ public final class Resets {
    */
   public static String retryFailedStep(Run run, LogContext context) {
     try {
-      ResetPlan plan = ResetPlan.planRetry(run);
+      ResetPlan plan = ResetPlan.planRetry(run, context);
       if (plan != null) {
         Failure failure = run.payloads.loadFailure(run.record.getTaskFailure());
         Rewinds.rewindRun(run, plan, ResetRun.getDefaultInstance(), failure, context);
@@ -110,7 +125,7 @@ public final class Resets {
   }
 
   private static ResetPlan planReset(Run run, ResetRun request, LogContext context) throws Refusal {
-    ResetPlan plan = ResetPlan.planReset(run, ResetVersions.addMarkerPosition(run, request));
+    ResetPlan plan = ResetPlan.planReset(run, ResetVersions.addMarkerPosition(run, request), context);
     ResetVersions.checkMarkers(plan, request, context);
     long remainingMillis = DelayedAttempts.getRemainingMillis(run, context);
     if (remainingMillis > 0) {
@@ -134,7 +149,11 @@ public final class Resets {
       Memberships.beginOperation(run, Memberships.toClaim(membership), context);
     }
     run.record.getKeysBuilder().clearStep();
-    run.record.getResetBuilder().getPendingBuilder().setRequest(request);
+    run.record
+        .getResetBuilder()
+        .getPendingBuilder()
+        .setRequest(request)
+        .setReservesKeys(context.rules().reservesKeysAtReset());
   }
 
   private static void reopenRun(Run run, ResetPlan plan, ResetRun request, LogContext context) {
@@ -150,7 +169,9 @@ public final class Resets {
         .clearPurgeAt()
         .clearPermitRequest()
         .setDispatchAt(context.now())
-        .setTimeoutsHeld(record.getTimeoutsHeld() || request.getHoldTimeouts())
+        .setTimeoutsHeld(
+            request.getHoldTimeouts()
+                || (record.getTimeoutsHeld() && !context.rules().restoresWholeState()))
         // The sender of a delivery has recorded RUN_CLOSED, so no delayed attempt may be accepted.
         .setDeliveryFence(Math.max(record.getDeliveryFence(), record.getHighestAnsweredStamp()));
     if (record.getCancellation() != CANCELLATION_NONE) {
@@ -165,9 +186,14 @@ public final class Resets {
   private static @Nullable CommandResult findRecordedAnswer(Run run, long requestToken) {
     ResetStateOrBuilder state = run.record.getResetOrBuilder();
     if (state.getPending().getRequest().getRequestToken() == requestToken) {
-      return RunResults.createBuilder(RESULT_CODE_QUEUED, run)
-          .setMessage("The reset is claiming the keys of the run")
-          .build();
+      return createInProgress(run);
+    }
+    if (state.getDryRunToken() == requestToken) {
+      return createSuccess(run, state.getDryRunPosition());
+    }
+    if (run.record.getKeysOrBuilder().getAwaitsQueuedEvents()
+        && state.getResetsList().getLast().getRequestToken() == requestToken) {
+      return createInProgress(run);
     }
     if (state.getRefusedToken() == requestToken) {
       return RunResults.createBuilder(RESULT_CODE_RESET_REFUSED, run)
@@ -180,6 +206,12 @@ public final class Resets {
         .map(reset -> createSuccess(run, reset.getDescription().getPosition()))
         .findFirst()
         .orElse(null);
+  }
+
+  private static CommandResult createInProgress(Run run) {
+    return RunResults.createBuilder(RESULT_CODE_QUEUED, run)
+        .setMessage("The reset is claiming the keys of the run")
+        .build();
   }
 
   private static CommandResult createSuccess(Run run, int position) {

@@ -3,6 +3,7 @@ package dev.mailrun.engine.reset;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_POSITION;
 
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.ReadSearches;
 import dev.mailrun.engine.deadletter.Withdrawal;
 import dev.mailrun.engine.format.ResetState;
 import dev.mailrun.engine.format.RunRecord;
@@ -63,6 +64,9 @@ final class Rewinds {
         .setMinWorkerProtocolVersion(
             Math.max(record.getMinWorkerProtocolVersion(), MIN_WORKER_PROTOCOL_VERSION));
     recordReset(run, plan, request, failure, context);
+    if (context.rules().restoresWholeState() && discarded.stream().anyMatch(Withdrawal::isRead)) {
+      ReadSearches.beginSearch(run, context);
+    }
   }
 
   /** The entries from {@code length} on are written anew, by the latest rules. */

@@ -3,6 +3,7 @@ package dev.mailrun.engine.reset;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
 
+import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.StepEntry;
@@ -107,6 +108,11 @@ record StepGroup(int firstPosition, int endPosition, List<HistoryEntry> attempts
 
   static boolean isAnnouncement(HistoryEntry entry) {
     return entry.getMarker().getKind() == MARKER_KIND_STEP_START;
+  }
+
+  static boolean isErrorInNextStep(HistoryEntry entry) {
+    return entry.getMarker().getKind() == MARKER_KIND_DECODE_FAILURE
+        && entry.getMarker().getName().equals(EventReads.NEXT_STEP_MARKER_NAME);
   }
 
   static boolean isBackoff(HistoryEntry entry) {

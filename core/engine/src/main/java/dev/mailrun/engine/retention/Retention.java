@@ -4,9 +4,9 @@ import dev.mailrun.engine.archive.ArchiveLedger;
 import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.LogContext;
-import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
+import dev.mailrun.engine.deadletter.ReadSearches;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.erasure.Erasures;
 import dev.mailrun.engine.format.RunRecord;
@@ -82,7 +82,7 @@ public final class Retention {
 
   public static int estimateItemCount(Run run) {
     if (run.record.hasReadSearch()) {
-      return RunUpgrader.MAX_SEARCHED_ITEMS;
+      return ReadSearches.MAX_SEARCHED_ITEMS;
     }
     boolean touchesItems =
         run.isClosed()
@@ -133,7 +133,7 @@ public final class Retention {
       Run run, long now, LogContext context, BooleanSupplier isExpired) {
     Resets.finishPendingReset(run, context);
     RunRecord.Builder record = run.record;
-    context.upgrader().continueReadSearch(run, context);
+    ReadSearches.continueSearch(run, context);
     UnreadEvents.findNextForward(run);
     Children.discardObsoleteOutcomes(run);
     ChildStops.refillBatch(run);

@@ -67,6 +67,12 @@ public final class DeliverKeyEventsHandler extends RunCommandHandler {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
     Membership membership = Memberships.findCurrent(run, delivery.getKey(), delivery.getClaimId());
+    if (membership != null
+        && run.record.getResetOrBuilder().getPendingOrBuilder().getReservesKeys()
+        && delivery.getEventsCount() > 0) {
+      // The reset decides which names are open, and whether the run takes any event.
+      return Outcome.unchanged(Memberships.CLAIM_PENDING);
+    }
     long firstPosition = membership == null ? Long.MAX_VALUE : membership.getQueuePosition();
     long position = firstPosition;
     KeyAnswer.Builder answer =

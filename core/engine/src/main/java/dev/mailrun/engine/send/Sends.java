@@ -188,7 +188,7 @@ public final class Sends {
 
   /**
    * Returns whether a closed run accepts {@code send}: a child's outcome while it can be reset, and
-   * the buffered events of the keys that a pending reset claims.
+   * the buffered events of the keys that a pending reset of version 4 claims.
    */
   private static boolean isKeptForReset(Run run, SendEvent send, LogContext context) {
     if (Mailbox.isChildOutcomeName(send.getName())) {
@@ -204,11 +204,21 @@ public final class Sends {
   }
 
   private static long acceptEvent(Run run, SendEvent send, LogContext context) {
-    long now = context.now();
     if (send.getRemainingForwardCount() == 1) {
       run.record.clearAwaitingForwards();
     }
-    ChildStops.recordOutcome(run, send);
+    if (!Children.isFailure(send, context)) {
+      ChildStops.recordOutcome(run, send);
+      return appendEvent(run, send, context);
+    }
+    long sequence = appendEvent(run, send, context);
+    run.mailbox.setEvent(
+        sequence, run.mailbox.getEvent(sequence).toBuilder().setIsChildFailure(true));
+    return sequence;
+  }
+
+  private static long appendEvent(Run run, SendEvent send, LogContext context) {
+    long now = context.now();
     if (Children.isObsoleteOutcome(run, send)) {
       return run.mailbox.appendDiscarded(send, now);
     }

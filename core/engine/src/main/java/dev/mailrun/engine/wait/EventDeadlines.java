@@ -2,6 +2,7 @@ package dev.mailrun.engine.wait;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.EventDeadline;
+import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.ArrayList;
@@ -112,9 +113,17 @@ public final class EventDeadlines {
    * open.
    */
   public static long findClosingTime(Run run, String name) {
-    if (!run.mailbox.isNameOpen(name)) {
-      return Long.MIN_VALUE;
-    }
+    return run.mailbox.isNameOpen(name) ? findDeadline(run, name) : Long.MIN_VALUE;
+  }
+
+  /** Like {@link #findClosingTime}, but ignores whether the mailbox is closed. */
+  public static long findOwnClosingTime(Run run, String name) {
+    return run.mailbox.getQueue(name).getClosed() && !Mailbox.isChildOutcomeName(name)
+        ? Long.MIN_VALUE
+        : findDeadline(run, name);
+  }
+
+  private static long findDeadline(Run run, String name) {
     return getDeadlines(run).stream()
         .filter(deadline -> deadline.getName().equals(name))
         .mapToLong(EventDeadline::getClosesAt)

@@ -1,6 +1,7 @@
 package dev.mailrun.engine.wait;
 
 import static dev.mailrun.protocol.Limits.HOLD_TOKEN_RETENTION_MILLIS;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
 import dev.mailrun.engine.context.LogContext;
@@ -63,6 +64,8 @@ public final class TimeoutHolds {
           "The run has had %d holds and releases within %d ms"
               .formatted(MAX_TOKEN_COUNT, HOLD_TOKEN_RETENTION_MILLIS));
     }
+    boolean isUnchanged =
+        run.record.getTimeoutsHeld() == command.getHeld() && context.rules().reportsOnlyChanges();
     List<Long> retained = List.copyOf(tokens.subList(expiredCount, tokens.size()));
     run.record
         .setTimeoutsHeld(command.getHeld())
@@ -75,6 +78,6 @@ public final class TimeoutHolds {
           .addAllTimeoutHoldTimes(times.subList(expiredCount, times.size()))
           .addTimeoutHoldTimes(now);
     }
-    return RunResults.createSuccess(run);
+    return RunResults.createBuilder(RESULT_CODE_OK, run).setUnchanged(isUnchanged).build();
   }
 }

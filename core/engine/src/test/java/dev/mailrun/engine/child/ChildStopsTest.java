@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_CANCEL_CHILD;
 import static dev.mailrun.protocol.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static dev.mailrun.protocol.ParentClosePolicy.PARENT_CLOSE_POLICY_CANCEL;
 import static dev.mailrun.protocol.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLING;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
@@ -23,6 +24,7 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.ParentClosePolicy;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.StartChildEntry;
 import java.util.LinkedHashMap;
@@ -30,6 +32,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChildStopsTest extends EngineTestBase {
   private void requestStart(String runId, ParentClosePolicy policy) {
@@ -99,6 +104,58 @@ class ChildStopsTest extends EngineTestBase {
     assertThat(getStatus(abandoned)).isEqualTo(RUN_STATUS_RUNNING);
     assertThat(getStatus(cancelled)).isEqualTo(RUN_STATUS_CANCELLING);
     assertThat(terminated.describe().getTerminated()).isTrue();
+  }
+
+  private static CommandResult reset(TestRun target, int position, boolean force) {
+    var request =
+        ResetRun.newBuilder().setPosition(position).setForce(force).setRequestToken(force ? 1 : 2);
+    return target.apply(Command.newBuilder().setReset(request));
+  }
+
+  /** Returns the first child, which has failed. With siblings, its stop is in an older page. */
+  private TestRun startFailedChild(int siblingCount, ParentClosePolicy policy) {
+    TestRun child = startChild("a", policy);
+    List<TestRun> siblings =
+        IntStream.range(0, siblingCount)
+            .mapToObj(index -> startChild("c" + index, policy))
+            .toList();
+    siblings.forEach(TestRun::complete);
+    child.fail();
+    partition.runBackgroundWork();
+    return child;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void policyStopsAChildThatWasReset(int siblingCount) {
+    TestRun child = startFailedChild(siblingCount, PARENT_CLOSE_POLICY_TERMINATE);
+    reset(child, 0, true);
+    run.fail();
+
+    assertThat(deliverStops()).isEqualTo(1);
+    assertThat(child.describe().getTerminated()).isTrue();
+    assertThat(reset(run, siblingCount + 1, false).getMessage()).contains("close policy");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PARENT_CLOSE_POLICY_CANCEL", "PARENT_CLOSE_POLICY_TERMINATE"})
+  void failedChildIsNotResetAfterItsStop(ParentClosePolicy policy) {
+    TestRun child = startFailedChild(0, policy);
+    run.complete();
+    deliverStops();
+
+    assertThat(reset(child, 0, true).getMessage()).contains("policy that stops it");
+  }
+
+  @Test
+  void resetNeedsNoForceIfNoPolicyHasStoppedAChild() {
+    startFailedChild(40, PARENT_CLOSE_POLICY_CANCEL);
+    TestRun cancelled = startChild("b", PARENT_CLOSE_POLICY_ABANDON);
+    run.commit(createCommit(createCancellation(cancelled)));
+    run.fail();
+    deliverStops();
+
+    assertThat(reset(run, 43, false).getCode()).isEqualTo(RESULT_CODE_OK);
   }
 
   @Test

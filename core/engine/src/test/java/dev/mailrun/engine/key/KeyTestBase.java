@@ -24,6 +24,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import java.util.List;
+import java.util.Objects;
 
 /** Makes the steps of claims, sends and deliveries one by one, within one partition. */
 abstract class KeyTestBase extends EngineTestBase {
@@ -94,7 +95,12 @@ abstract class KeyTestBase extends EngineTestBase {
       List<KeyReceipt> receipts =
           deliveries.stream()
               .map(delivery -> delivery.createReceipt(partition.apply(delivery.command())))
+              .filter(Objects::nonNull)
               .toList();
+      if (receipts.size() < deliveries.size()) {
+        // A pending reset defers them.
+        return;
+      }
       partition.apply(KeyDelivery.createMaintenance(RECORD_ID, receipts));
     }
   }

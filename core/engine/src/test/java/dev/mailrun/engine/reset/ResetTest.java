@@ -25,6 +25,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLING;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
+import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.EngineTestBase;
@@ -34,6 +35,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.GetReply;
@@ -274,6 +276,63 @@ class ResetTest extends EngineTestBase {
     partition.now += 1_000;
     reset(ResetRun.newBuilder().setHoldTimeouts(true));
     assertThat(run.send("payment", "late").getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readBeforeTheDiscardedOnesIsTheLastAgain(boolean closesMailbox) {
+    run.send("payment", "p1");
+    if (closesMailbox) {
+      run.closeMailbox();
+    } else {
+      run.openWait(createWait("payment"));
+    }
+    // More entries than one command searches.
+    HistoryEntry[] markers =
+        Collections.nCopies(1_000, createMarker(MARKER_KIND_TIME, "", 1))
+            .toArray(HistoryEntry[]::new);
+    IntStream.range(0, 5).forEach(unused -> run.commit(createCommit(markers)));
+    run.commit(createCommit(createStep("book", "done")));
+    run.openWait(createWait("customs").setTimeoutMs(0));
+    run.fail();
+    partition.runBackgroundWork();
+
+    reset(atPosition(5_002).setForce(true));
+    partition.runBackgroundWork();
+    failAtStep();
+    partition.now += Duration.ofDays(4).toMillis();
+    partition.runBackgroundWork();
+
+    assertThat(partition.listDeadLetters(10)).hasSize(1);
+    MailboxEvent letter = run.getEvent(1);
+    assertThat(letter.getDeadLetter().getCause()).isEqualTo(DEAD_LETTER_CAUSE_UNFINISHED);
+    assertThat(letter.getDeadLetter().getCompletedSteps().getNamesList()).containsExactly("book");
+    assertThat(letter.getPayload()).isEqualTo(createPayload("payload of p1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decodingErrorIsWithdrawnWithItsStepOnly(boolean isInStep) {
+    run.send("payment", "p1");
+    run.openWait(createWait("payment"));
+    HistoryEntry.Builder error = createDecodeFailure(1).toBuilder();
+    error.getMarkerBuilder().setName(isInStep ? EventReads.NEXT_STEP_MARKER_NAME : "payload");
+    run.commit(createCommit(error.build()));
+    failAtStep();
+
+    assertThat(reset(ResetRun.newBuilder()).getResetPosition()).isEqualTo(isInStep ? 1 : 2);
+    assertThat(partition.listDeadLetters(10)).hasSize(isInStep ? 0 : 1);
+  }
+
+  @Test
+  void holdOfAnEarlierResetEndsWithTheFailure() {
+    failAtStep();
+    reset(ResetRun.newBuilder().setHoldTimeouts(true));
+    failAtStep();
+    reset(ResetRun.newBuilder());
+
+    run.openWait(createWait("payment").setTimeoutMs(0));
+    assertThat(run.getLastWait().getResolution()).isEqualTo(WAIT_RESOLUTION_TIMEOUT);
   }
 
   @Test

@@ -118,6 +118,26 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean reportsOnlyChanges() {
+    return version >= 5;
+  }
+
+  @Override
+  public boolean reservesKeysAtReset() {
+    return version >= 5;
+  }
+
+  @Override
+  public boolean stopsResettableChildren() {
+    return version >= 5;
+  }
+
+  @Override
+  public boolean restoresWholeState() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean reportsRequestsWithoutReply() {
     return version >= 5;
   }

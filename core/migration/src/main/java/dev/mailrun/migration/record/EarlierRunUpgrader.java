@@ -2,6 +2,7 @@ package dev.mailrun.migration.record;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.context.RunUpgrader;
+import dev.mailrun.engine.deadletter.ReadSearches;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.index.ListingIndex;
@@ -11,6 +12,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
@@ -71,20 +73,35 @@ public class EarlierRunUpgrader implements RunUpgrader {
 
   @Override
   public boolean isReadSearchNeeded(Run run) {
-    return Version1Reads.isSearchNeeded(run);
+    return Version1Reads.isSearchNeeded(run) || mayHaveLostReadAtReset(run);
   }
 
   @Override
   public void recoverLastRead(Run run, LogContext context) {
-    if (isReadSearchNeeded(run)) {
-      run.record.getReadSearchBuilder().setEndPosition(run.history.getLength());
-      Version1Reads.continueSearch(run, context);
+    if (isReadSearchNeeded(run)
+        && (Version1Reads.isSearchNeeded(run) || context.rules().restoresWholeState())) {
+      ReadSearches.beginSearch(run, context);
     }
   }
 
+  /** A reset of version 4 did not restore the read before those that it discarded. */
+  private static boolean mayHaveLostReadAtReset(Run run) {
+    return run.getResetCount() > 0
+        && !run.record.hasLastRead()
+        && !run.record.hasReadSearch()
+        && run.record.getReadBytes() > 0;
+  }
+
   @Override
-  public void continueReadSearch(Run run, LogContext context) {
-    Version1Reads.continueSearch(run, context);
+  public boolean mayLackPriorState(Run run, HistoryEntry entry) {
+    if (entry.getRecordedAt() <= origin.version3EndTime()) {
+      return true;
+    }
+    // Neither a backup nor an upgrade that skips version 3 records when version 4 began.
+    boolean isEndTimeUnknown =
+        run.record.hasRestored() || (origin.hasEarlierRuns() && origin.version3EndTime() == 0);
+    return isEndTimeUnknown
+        && (!run.record.hasUnmarkedEventCount() || run.record.getUnmarkedEventCount() > 0);
   }
 
   @Override

@@ -6,20 +6,27 @@ import dev.mailrun.engine.format.RestorePhase;
 import dev.mailrun.engine.format.RunRecord;
 
 /**
- * What a partition knows of its runs from before state machine version 3.
+ * What a partition knows of its runs from before state machine version 4.
  *
- * @param skippedVersion2 whether they come directly from version 1, by an upgrade or a restore
+ * @param skippedVersion2 whether those from before version 3 come directly from version 1, by an
+ *     upgrade or a restore
  * @param version1EndTime a log time after which version 1 accepted no event, or 0
  * @param version2StartTime the log time at which version 2 followed version 1, or 0 if unknown
+ * @param version3EndTime a time after which version 3 recorded no entry, or 0
  * @param isRestored whether the partition has loaded a backup, of any version
  */
 public record RunOrigin(
-    boolean skippedVersion2, long version1EndTime, long version2StartTime, boolean isRestored) {
+    boolean skippedVersion2,
+    long version1EndTime,
+    long version2StartTime,
+    long version3EndTime,
+    boolean isRestored) {
   public static RunOrigin readFrom(PartitionMetadataOrBuilder stored) {
     return new RunOrigin(
         stored.getSkippedVersion2(),
         stored.getVersion1EndTime(),
         stored.getVersion2StartTime(),
+        stored.getVersion3EndTime(),
         stored.getRestore().getPhase() != RestorePhase.RESTORE_PHASE_NONE);
   }
 

@@ -1,8 +1,13 @@
 package dev.mailrun.migration.record;
 
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
+import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_OCCURRENCE;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_POSITION;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.Commands;
@@ -57,5 +62,67 @@ class EarlierFailureResetTest {
     run.fail();
     switchVersionAndReset(0);
     assertThat(run.buildTask(0, 0).getKeyScheme()).isEqualTo(KEY_SCHEME_POSITION);
+  }
+
+  @Test
+  void mailboxThatAKeptEntryHasClosedStaysClosed() {
+    run.closeMailbox();
+    run.closeMailbox();
+    run.fail();
+
+    assertThat(switchVersionAndReset(1).getCode()).isEqualTo(RESULT_CODE_OK);
+    assertThat(run.send("payment", "p1").getCode()).isEqualTo(RESULT_CODE_RUN_CLOSED);
+  }
+
+  @Test
+  void onlyTheNameThatAKeptEntryHasClosedStaysClosed() {
+    run.openWait(Commands.createWait("payment").setTimeoutMs(0).setCloseOnTimeout(true));
+    run.openWait(Commands.createWait("payment", "scan").setTimeoutMs(0).setCloseOnTimeout(true));
+    run.fail();
+    switchVersionAndReset(1);
+    run.apply(
+        Command.newBuilder()
+            .setReset(ResetRun.newBuilder().setPosition(1).setForce(true).setRequestToken(2)));
+
+    assertThat(run.send("payment", "p1").getCode()).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+    assertThat(run.send("scan", "s1").getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void mailboxThatAnEarlierGenerationMayHaveClosedNeedsForce() {
+    run.continueAsNew();
+    run.closeMailbox();
+    run.fail();
+
+    assertThat(switchVersionAndReset(0).getMessage()).contains("reopen the mailbox", "force");
+  }
+
+  @Test
+  void decodingFailureOfAKeptEntryStaysADeadLetter() {
+    run.send("payment", "p1");
+    run.openWait(Commands.createWait("payment"));
+    run.commit(
+        Commands.createCommit(Commands.createDecodeFailure(1), Commands.createDecodeFailure(1)));
+    run.fail();
+
+    assertThat(switchVersionAndReset(2).getCode()).isEqualTo(RESULT_CODE_OK);
+    assertThat(run.describe().getDeadLetterCount()).isEqualTo(1);
+  }
+
+  @Test
+  void readThatAResetOfVersion4HasLostBecomesADeadLetter() {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(4));
+    run.commit(Commands.createCommit().setKeyScheme(KEY_SCHEME_OCCURRENCE));
+    run.send("payment", "p1");
+    run.openWait(Commands.createWait("payment"));
+    run.openWait(Commands.createWait("customs").setTimeoutMs(0));
+    run.fail();
+    run.apply(
+        Command.newBuilder()
+            .setReset(ResetRun.newBuilder().setPosition(1).setForce(true).setRequestToken(2)));
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+    run.fail();
+
+    assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
   }
 }

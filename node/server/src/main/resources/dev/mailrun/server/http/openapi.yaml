@@ -518,7 +518,7 @@ paths:
         - $ref: "#/components/parameters/runId"
       responses:
         "200":
-          description: The run is held.
+          description: The outcome is held, or unchanged if the run was already held.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
@@ -535,7 +535,7 @@ paths:
         - $ref: "#/components/parameters/runId"
       responses:
         "200":
-          description: An overdue wait has timed out, unless the cluster is held.
+          description: The outcome is released, or unchanged if the run was not held. An overdue wait has timed out, unless the cluster is held.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
@@ -1725,7 +1725,7 @@ components:
         chosenVersion: {type: string, description: "CHANGE:VERSION. The run records this version in place of its marker for the change."}
         instanceId: {type: string, description: A precondition.}
         closedAt: {type: integer, description: A precondition.}
-        dryRun: {type: boolean, description: Changes nothing and claims no key.}
+        dryRun: {type: boolean, description: Checks the keys too, and changes nothing.}
     Erase:
       type: object
       properties:

@@ -55,6 +55,17 @@ public final class KeyAudit {
 
   /** Returns the dead letters of keys. */
   public List<DeadLetter> listDeadLetters() {
+    return listAllDeadLetters().stream()
+        .filter(letter -> Keys.isRecordId(letter.getRunId()))
+        .toList();
+  }
+
+  /** Lets the members expire. Until they do, their keys keep the reference IDs of their events. */
+  public void acknowledgeDeadLettersOfRuns() {
+    acknowledgeDeadLetters(listAllDeadLetters().stream());
+  }
+
+  private List<DeadLetter> listAllDeadLetters() {
     List<DeadLetter> letters = new ArrayList<>();
     QueryResult page = QueryResult.getDefaultInstance();
     do {
@@ -65,7 +76,7 @@ public final class KeyAudit {
                   .build());
       letters.addAll(page.getDeadLettersList());
     } while (page.hasNextCursor());
-    letters.removeIf(letter -> !Keys.isRecordId(letter.getRunId()));
+
     return letters;
   }
 
@@ -188,22 +199,24 @@ public final class KeyAudit {
     operator.executeCommands(
         Stream.of(
             Command.newBuilder().setRunId(first.getRunId()).setResendDeadLetter(resend).build()));
-    operator.executeCommands(
-        letters.stream()
-            .skip(1)
-            .map(
-                letter ->
-                    Command.newBuilder()
-                        .setRunId(letter.getRunId())
-                        .setAcknowledgeDeadLetter(
-                            AcknowledgeDeadLetter.newBuilder()
-                                .setSequence(letter.getEvent().getSequence()))
-                        .build()));
+    acknowledgeDeadLetters(letters.stream().skip(1));
     if (!readPayload(RECEIVER_ID, 1).equals(expectPayload(first)) || !listDeadLetters().isEmpty()) {
       throw new Violation(
           "KEY-DEAD-LETTERS", "the re-send of " + first + " or an acknowledgement had no effect");
     }
     operator.executeCommands(Stream.of(createTermination(RECEIVER_ID)));
+  }
+
+  private void acknowledgeDeadLetters(Stream<DeadLetter> letters) {
+    operator.executeCommands(
+        letters.map(
+            letter ->
+                Command.newBuilder()
+                    .setRunId(letter.getRunId())
+                    .setAcknowledgeDeadLetter(
+                        AcknowledgeDeadLetter.newBuilder()
+                            .setSequence(letter.getEvent().getSequence()))
+                    .build()));
   }
 
   private String readPayload(String runId, long sequence) {
