@@ -230,6 +230,7 @@ final class PartitionState implements CommandTarget {
 
   @Override
   public boolean prepareRun(Run run) {
+    KeySchedule.prepareRewind(run, context);
     boolean isAdjusted = context.clock().adjustRecord(run.record);
     boolean areDeadlinesChanged = EventDeadlines.closeDueNames(run, context);
     return Waits.expireOpenWait(run, context) || isAdjusted || areDeadlinesChanged;
@@ -250,6 +251,7 @@ final class PartitionState implements CommandTarget {
 
   @Override
   public void storeRun(RunHandle handle, Run run) {
+    KeySchedule.prepareRewind(run, context);
     context.clock().adjustIndexTimes(run.record);
     context.rules().onRunChanged(run, handle.getIndexEntries().getRows(Table.DEAD_LETTERS));
     if (Erasures.isPending(run)) {

@@ -136,6 +136,21 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether an erasure also reaches the partitions of the keys of the run's events. */
+  default boolean scrubsKeysAtErasure() {
+    return true;
+  }
+
+  /** Returns whether only a reset after a forward changes the ID of the next follow-up run. */
+  default boolean numbersFollowUpRuns() {
+    return true;
+  }
+
+  /** Returns whether a queued event becomes a dead letter even behind one that stays buffered. */
+  default boolean expiresEachQueuedEvent() {
+    return true;
+  }
+
   /** Returns whether the feed omits repeated closes, and holds and releases without an effect. */
   default boolean reportsOnlyChanges() {
     return true;

@@ -105,7 +105,10 @@ final class ErasedRecords {
 
   /** A delayed attempt of a reset still gets the answer of the first. */
   private static ResetState.Builder eraseResets(ResetState state) {
-    ResetState.Builder erased = ResetState.newBuilder().setCount(state.getCount());
+    ResetState.Builder erased =
+        ResetState.newBuilder()
+            .setCount(state.getCount())
+            .setCountWithoutFollowUp(state.getCountWithoutFollowUp());
     for (StoredReset reset : state.getResetsList()) {
       erased
           .addResetsBuilder()

@@ -1,9 +1,12 @@
 package dev.mailrun.engine.erasure;
 
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.EraseLabels;
+import dev.mailrun.protocol.FeedLink;
 import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.Slots;
 
 /**
  * The stages of an erasure. The first command erases the record. Purges then delete the history and
@@ -29,11 +32,14 @@ public final class Erasures {
   }
 
   /** Erases at most {@code maxCount} further events. No history entry may refer to them. */
-  public static void eraseEvents(Run run, int maxCount) {
+  public static void eraseEvents(Run run, int maxCount, LogContext context) {
     for (int count = 0; count < maxCount && hasUnerasedEvents(run); count++) {
       long sequence = run.record.getErasureOrBuilder().getErasedSequence() + 1;
       StoredEvent event = run.mailbox.getEvent(sequence);
       String referenceId = Keys.eraseKey(event.getReferenceId(), run.record.getInstanceId());
+      if (context.rules().scrubsKeysAtErasure()) {
+        addKeyLink(run, Keys.parseReference(event.getReferenceId()).key());
+      }
       run.payloads.release(event.getPayload());
       run.mailbox.setEvent(sequence, ErasedRecords.eraseEvent(event, referenceId));
       run.events.renameReference(event.getReferenceId(), referenceId);
@@ -42,7 +48,23 @@ public final class Erasures {
     }
   }
 
-  /** Returns whether the run is erased, and the change feed may still have its labels. */
+  /**
+   * The log and the queue of a key may have had the payload. A link without a row makes its
+   * partition scrub its disks. It goes first, because the outbox may be delivering the last link.
+   */
+  private static void addKeyLink(Run run, String key) {
+    if (key.isEmpty()) {
+      return;
+    }
+    int slot = Slots.computeSlot(Keys.formatRecordId(key));
+    if (run.record.getFeedLinksList().stream().noneMatch(link -> link.getSlot() == slot)) {
+      run.record.addFeedLinks(0, FeedLink.newBuilder().setSlot(slot));
+    }
+  }
+
+  /**
+   * Returns whether the run is erased, and other partitions may still have its labels or payloads.
+   */
   public static boolean hasLabelsInFeed(Run run) {
     return run.record.getFeedLinksCount() > 0 && run.record.hasErasure();
   }

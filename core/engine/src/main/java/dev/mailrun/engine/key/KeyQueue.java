@@ -26,7 +26,7 @@ import dev.mailrun.protocol.SendEvent;
  * letter or reach the next holder, although an attempt in doubt has stored it.
  */
 public final class KeyQueue {
-  private static final int MAX_REMOVED_COUNT = 256;
+  static final int MAX_REMOVED_COUNT = 256;
 
   private KeyQueue() {}
 
@@ -52,6 +52,9 @@ public final class KeyQueue {
     int subscriberCount = Subscribers.countSubscribers(key);
     if (state.getFirstEvent() == state.getEndEvent()) {
       state.setQueueDueAt(subscriberCount == 0 ? queued.getExpiresAt() : 0);
+    }
+    if (context.rules().expiresEachQueuedEvent()) {
+      QueueScan.recordEvent(state, queued, context);
     }
     putEvent(key, state.getEndEvent(), queued);
     state.setEndEvent(state.getEndEvent() + 1);
@@ -98,11 +101,15 @@ public final class KeyQueue {
       }
       QueuedEvent first = getEvent(key, state.getFirstEvent());
       if (!first.getIsResolved()) {
+        long expiryTime = QueueScan.getExpiryTime(state, state.getFirstEvent(), first);
         if (first.getBuffer()
             && keepsBuffered
             && state.getFirstEvent() >= state.getOvertakenEnd()
-            && (now < first.getExpiresAt() || context.policy().getTimeoutsHeld())) {
-          state.setQueueDueAt(first.getExpiresAt());
+            && (now < expiryTime || context.policy().getTimeoutsHeld())) {
+          state.setQueueDueAt(expiryTime);
+          if (state.hasCursors()) {
+            new QueueScan(key, answeredEnd, now, context).expireEvents();
+          }
           return;
         }
         copiedBytes += addDeadLetter(key, first.getEvent().toBuilder());

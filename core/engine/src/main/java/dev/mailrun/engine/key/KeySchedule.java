@@ -12,6 +12,13 @@ import dev.mailrun.engine.record.Run;
 public final class KeySchedule {
   private KeySchedule() {}
 
+  /** Precedes the adjustment of {@code key} to rewinds. It does nothing for a run. */
+  public static void prepareRewind(Run key, LogContext context) {
+    if (key.isKey() && context.rules().expiresEachQueuedEvent()) {
+      QueueScan.recordRewind(key, context);
+    }
+  }
+
   /** Updates the due times of {@code key}. It reads no item, and does nothing for a run. */
   public static void updateSchedule(Run key, LogContext context) {
     if (!key.isKey() || !context.rules().keepsReferencesWithHolders()) {

@@ -248,10 +248,16 @@ public final class Outbox {
     record.setCompletedDeliveryCount(record.getCompletedDeliveryCount() + completedCount);
   }
 
-  /** Each close of a run that was reset has its own follow-up run. */
+  /**
+   * Each close that forwards events has its own follow-up run. Other resets leave the ID, and with
+   * it the idempotency keys, because a restored run need not repeat them.
+   */
   public static String getFollowUpRunId(Run run) {
     return Identifiers.formatFollowUpRunId(
-        run.runId, run.record.getInstanceId() + run.getResetCount());
+        run.runId,
+        run.record.getInstanceId()
+            + run.getResetCount()
+            - run.record.getResetOrBuilder().getCountWithoutFollowUp());
   }
 
   private static long getDeliveryId(Run run) {

@@ -10,6 +10,7 @@ import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.Membership;
 import dev.mailrun.engine.format.PendingReset;
+import dev.mailrun.engine.format.ResetState;
 import dev.mailrun.engine.format.ResetStateOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.key.Memberships;
@@ -117,6 +118,7 @@ public final class Resets {
         Failure failure = run.payloads.loadFailure(run.record.getTaskFailure());
         Rewinds.rewindRun(run, plan, ResetRun.getDefaultInstance(), failure, context);
         run.record.clearHasReplacedFailure();
+        keepFollowUpRunId(run, context);
       }
       return "";
     } catch (Refusal refusal) {
@@ -158,6 +160,9 @@ public final class Resets {
 
   private static void reopenRun(Run run, ResetPlan plan, ResetRun request, LogContext context) {
     RunRecord.Builder record = run.record;
+    if (!record.hasForwarding()) {
+      keepFollowUpRunId(run, context);
+    }
     plan.getWithdrawal().withdrawClose();
     Failure failure = run.payloads.loadFailure(record.getFailure());
     run.payloads.release(record.getFailure());
@@ -180,6 +185,13 @@ public final class Resets {
     }
     record.getResetBuilder().clearFailure().setWasReopened(true);
     Rewinds.rewindRun(run, plan, request, failure, context);
+  }
+
+  private static void keepFollowUpRunId(Run run, LogContext context) {
+    if (context.rules().numbersFollowUpRuns()) {
+      ResetState.Builder state = run.record.getResetBuilder();
+      state.setCountWithoutFollowUp(state.getCountWithoutFollowUp() + 1);
+    }
   }
 
   /** Returns the answer to an earlier attempt with {@code requestToken}, or null. */

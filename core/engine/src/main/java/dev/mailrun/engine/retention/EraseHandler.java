@@ -112,7 +112,9 @@ public final class EraseHandler implements CommandHandler {
 
   /** Saves most runs a delivery. Later attempts must not change the message of the outbox. */
   private static void eraseLocalLabels(CommandTarget partition, Run run) {
-    if (Erasures.hasLabelsInFeed(run)) {
+    // For a link without a row, the answer of the wrong partition would look like a completion.
+    if (Erasures.hasLabelsInFeed(run)
+        && Erasures.createLabelRequest(run).getLink().getRowNumber() != 0) {
       Erasures.recordRemainingRow(run, partition.eraseLabels(Erasures.createLabelRequest(run)));
     }
   }

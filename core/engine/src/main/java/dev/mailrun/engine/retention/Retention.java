@@ -159,7 +159,7 @@ public final class Retention {
       return false;
     }
     if (Erasures.isPending(run)) {
-      Erasures.eraseEvents(run, MAX_ITEMS_PER_STAGE);
+      Erasures.eraseEvents(run, MAX_ITEMS_PER_STAGE, context);
       return false;
     }
     if (!record.getDeleting() && !isExpired.getAsBoolean()) {

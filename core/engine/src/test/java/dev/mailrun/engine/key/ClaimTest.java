@@ -179,6 +179,50 @@ class ClaimTest extends KeyTestBase {
   }
 
   @Test
+  void eventWithALowerTimeoutExpiresBehindAnEarlierOne() {
+    send("long", true);
+    partition.setPolicy(partition.engine.getPolicy().toBuilder().setKeyBufferTimeoutMs(10));
+    IntStream.range(0, 300).forEach(index -> send("short" + index, true));
+    advanceTime(9);
+    send("later", true);
+    assertThat(listDeadLetters()).isEmpty();
+    advanceTime(1);
+    assertThat(listDeadLetters()).hasSize(300);
+    advanceTime(9);
+    send("last", true);
+    advanceTime(10);
+
+    assertThat(listDeadLetters()).hasSize(302);
+    assertThat(listReferenceIds(startMember("holder", KEY_OPERATION_CLAIM)))
+        .containsExactly("long");
+    assertThat(describeKey().getQueuedCount()).isZero();
+  }
+
+  @Test
+  void unbufferedEventOfClosedSubscribersIsADeadLetterBehindABufferedOne() {
+    TestRun subscriber = startMember("subscriber", KEY_OPERATION_SUBSCRIBE);
+    List.of("a", "b", "c", "d").forEach(id -> send(id, id.equals("a") || id.equals("c")));
+    subscriber.terminate();
+    finish(subscriber);
+
+    assertThat(listDeadLetters()).containsExactly("b", "d");
+    assertThat(listReferenceIds(startMember("holder", KEY_OPERATION_CLAIM)))
+        .containsExactly("a", "c");
+  }
+
+  @Test
+  void correctionOfTimeDoesNotExtendABufferTimeout() {
+    send("early", true);
+    partition.correctTime(-100 * BUFFER_TIMEOUT_MILLIS);
+    send("late", true);
+    advanceTime(BUFFER_TIMEOUT_MILLIS - 1);
+    assertThat(listDeadLetters()).isEmpty();
+    advanceTime(1);
+
+    assertThat(listDeadLetters()).containsExactly("early", "late");
+  }
+
+  @Test
   void referenceIdLastsAsLongAsItsQueuedEventOrDeadLetter() {
     partition.setPolicy(
         partition.engine.getPolicy().toBuilder().setKeyBufferTimeoutMs(2 * RETENTION_MILLIS));

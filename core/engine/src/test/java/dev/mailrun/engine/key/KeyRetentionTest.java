@@ -11,9 +11,12 @@ import static dev.mailrun.protocol.ReplyState.REPLY_STATE_EXPIRED;
 import static dev.mailrun.protocol.ReplyState.REPLY_STATE_NONE;
 import static dev.mailrun.protocol.ReplyState.REPLY_STATE_PENDING;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
+import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.EraseRun;
@@ -22,6 +25,7 @@ import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReplyState;
+import dev.mailrun.protocol.Slots;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +162,24 @@ class KeyRetentionTest extends KeyTestBase {
     holder.apply(Command.newBuilder().setErase(EraseRun.getDefaultInstance()));
 
     assertThat(request("a", false)).isEqualTo(REPLY_STATE_EXPIRED);
+  }
+
+  @Test
+  void erasureEndsOnlyOnceItHasReachedThePartitionOfTheKey() {
+    send("a", true);
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    holder.openWait(createWait("scan"));
+    holder.complete();
+    Command.Builder erase = Command.newBuilder().setErase(EraseRun.getDefaultInstance());
+    assertThat(holder.apply(erase).getCode()).isEqualTo(RESULT_CODE_QUEUED);
+
+    Delivery notice = holder.peekDelivery();
+    assertThat(Slots.computeSlot(notice.command().getRunId()))
+        .isEqualTo(Slots.computeSlot(RECORD_ID));
+    TestPartition keyPartition = mode.createPartition();
+    holder.completeDelivery(notice, keyPartition.apply(notice.command()));
+    assertThat(keyPartition.engine.getFirstErasureTime()).isPositive();
+    assertThat(holder.apply(erase).getCode()).isEqualTo(RESULT_CODE_OK);
   }
 
   @Test

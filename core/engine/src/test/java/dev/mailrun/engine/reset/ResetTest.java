@@ -31,6 +31,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.outbox.Delivery;
+import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -401,6 +402,33 @@ class ResetTest extends EngineTestBase {
     partition.runBackgroundWork();
     assertThat(run.getEventStates()).containsExactly(EVENT_STATE_FORWARDED, EVENT_STATE_FORWARDED);
     assertThat(run.describe().getFollowUpRunId()).isNotEqualTo(firstFollowUpId);
+  }
+
+  @Test
+  void resetAndResumeWithoutAForwardLeaveTheFollowUpRunId() {
+    run.setUnreadEventPolicy("refund");
+    String expectedId =
+        Identifiers.formatFollowUpRunId(run.runId(), run.describe().getInstanceId());
+    failAtStep();
+    reset(ResetRun.newBuilder());
+    run.commit(createCommit(FAILED_STEP));
+    run.apply(
+        Command.newBuilder()
+            .setFailTask(
+                FailTask.newBuilder()
+                    .setInstanceId(run.describe().getInstanceId())
+                    .setGeneration(1)
+                    .setPosition(1)
+                    .setPark(true)
+                    .setReplacesFailure(true)
+                    .setCause(Failure.newBuilder().setType("Rejected"))));
+    run.resume();
+    run.send("payment", "p1");
+    run.complete();
+    partition.runBackgroundWork();
+
+    assertThat(run.describe().getResetCount()).isEqualTo(2);
+    assertThat(run.describe().getFollowUpRunId()).isEqualTo(expectedId);
   }
 
   @Test

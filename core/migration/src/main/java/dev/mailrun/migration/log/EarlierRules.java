@@ -118,6 +118,21 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean scrubsKeysAtErasure() {
+    return version >= 5;
+  }
+
+  @Override
+  public boolean numbersFollowUpRuns() {
+    return version >= 5;
+  }
+
+  @Override
+  public boolean expiresEachQueuedEvent() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean reportsOnlyChanges() {
     return version >= 5;
   }
