@@ -115,9 +115,19 @@ public final class PartitionEngine {
     state.beginBatch(batch);
   }
 
-  /** Returns the number of last slots that may hold runs in the format of an earlier release. */
+  /**
+   * Returns the number of last slots that may hold runs with an earlier format or a late schedule.
+   */
   public int countUnsweptSlots() {
     return state.countUnsweptSlots();
+  }
+
+  /**
+   * Returns how often the sweep has started again. A scan counts only under the number of its
+   * start.
+   */
+  public long getSweepNumber() {
+    return state.getSweepNumber();
   }
 
   /** Returns the applied state, which only a batch may change. */

@@ -6,11 +6,13 @@ import dev.mailrun.engine.build.BuildLedger;
 import dev.mailrun.engine.cache.RunCache;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandTarget;
+import dev.mailrun.engine.context.EarlierLogRules;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.erasure.ErasureLedger;
 import dev.mailrun.engine.erasure.Erasures;
 import dev.mailrun.engine.feed.ChangeLog;
+import dev.mailrun.engine.format.ClusterHold;
 import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.item.StoredMessages;
 import dev.mailrun.engine.key.KeySchedule;
@@ -59,6 +61,7 @@ final class PartitionState implements CommandTarget {
   private PermitBounds permitBounds;
   private long startedRunCount;
   private int sweptEndSlot;
+  private long sweepNumber;
 
   PartitionState(SlotRange slots, ByteString metadata, RunCache cache, Migration migration) {
     this.slots = slots;
@@ -88,11 +91,13 @@ final class PartitionState implements CommandTarget {
             migration.openRules(stored),
             migration.openUpgrader(stored),
             stored.getHoldReleasedAt(),
+            stored.getClusterHold(),
             archive.getHorizons());
     cache.setRunHorizon(context.horizons().runTime());
     cache.setUpgrader(context.upgrader());
     startedRunCount = stored.getStartedRunCount();
     sweptEndSlot = stored.getSweptEndSlot();
+    sweepNumber = stored.getSweepNumber();
   }
 
   /** Advances log time and adopts the policy for the commands of {@code batch}. */
@@ -102,6 +107,7 @@ final class PartitionState implements CommandTarget {
         Policies.isOlder(batch.getPolicy(), context.policy())
             ? context.policy()
             : checkVersion(batch.getPolicy());
+    LogContext previous = context;
     if (policy.getStateMachineVersion() == context.policy().getStateMachineVersion()) {
       PartitionClock clock = context.clock().advance(batch, policy, restore.isInProgress());
       // The retention of a restored cluster is set together with the hold that ends the restore.
@@ -117,9 +123,14 @@ final class PartitionState implements CommandTarget {
               context.rules(),
               context.upgrader(),
               computeReleaseTime(policy, clock.getLogTime()),
+              computeLastHold(policy, clock.getLogTime(), context.rules()),
               archive.getHorizons());
     } else {
       switchVersion(batch, policy);
+    }
+    if (context.rules().restartsSweeps() && mayAdvanceDueTimes(previous, context)) {
+      sweptEndSlot = 0;
+      sweepNumber++;
     }
     restore.recordPolicy(policy);
     if (batch.hasPermitBounds()) {
@@ -144,6 +155,30 @@ final class PartitionState implements CommandTarget {
         : Math.min(context.holdReleasedAt(), logTime);
   }
 
+  private ClusterHold computeLastHold(PartitionPolicy policy, long logTime, EarlierLogRules rules) {
+    ClusterHold last = context.lastHold();
+    if (!policy.getTimeoutsHeld() || !rules.recordsClosings()) {
+      return last;
+    }
+    boolean begins = !context.policy().getTimeoutsHeld();
+    long closedThrough = begins ? context.now() : last.getClosedThrough();
+    return ClusterHold.newBuilder()
+        .setNumber(last.getNumber() + (begins ? 1 : 0))
+        .setClosedThrough(restore.isInProgress() ? 0 : Math.min(closedThrough, logTime))
+        .build();
+  }
+
+  /** Returns whether an entry may have made work due earlier than its record has it scheduled. */
+  private static boolean mayAdvanceDueTimes(LogContext previous, LogContext next) {
+    PartitionPolicy before = previous.policy();
+    PartitionPolicy after = next.policy();
+    return after.getStateMachineVersion() != before.getStateMachineVersion()
+        || after.getRunRetentionMs() < before.getRunRetentionMs()
+        || after.getHistoryRetentionMs() < before.getHistoryRetentionMs()
+        || (before.getTimeoutsHeld() && !after.getTimeoutsHeld())
+        || next.now() < previous.now();
+  }
+
   private void switchVersion(CommandBatch batch, PartitionPolicy policy) {
     int version = policy.getStateMachineVersion();
     PartitionClock clock =
@@ -152,7 +187,11 @@ final class PartitionState implements CommandTarget {
             .advance(batch, policy, restore.isInProgress());
     PartitionMetadata.Builder metadata = createMetadata();
     migration.switchVersion(metadata, version, clock);
-    PartitionMetadata converted = metadata.setPolicy(policy).build();
+    metadata.setPolicy(policy);
+    ClusterHold lastHold =
+        computeLastHold(policy, clock.getLogTime(), migration.openRules(metadata.build()));
+    PartitionMetadata converted =
+        (lastHold.getNumber() == 0 ? metadata : metadata.setClusterHold(lastHold)).build();
     BuildLedger previous = builds;
     builds = migration.openBuilds(converted);
     builds.inheritUpdateCount(previous);
@@ -165,8 +204,12 @@ final class PartitionState implements CommandTarget {
             .setPolicy(context.policy())
             .setStartedRunCount(startedRunCount)
             .setSweptEndSlot(sweptEndSlot)
+            .setSweepNumber(sweepNumber)
             .setFirstErasureTime(erasures.getFirstTime())
             .setHoldReleasedAt(context.holdReleasedAt());
+    if (context.lastHold().getNumber() != 0) {
+      metadata.setClusterHold(context.lastHold());
+    }
     if (permitBounds.getSerializedSize() > 0) {
       metadata.setPermitBounds(permitBounds);
     }
@@ -194,9 +237,15 @@ final class PartitionState implements CommandTarget {
     return policy;
   }
 
-  /** Returns the number of last slots that may hold runs in the format of an earlier release. */
+  /**
+   * Returns the number of last slots that may hold runs with an earlier format or a late schedule.
+   */
   int countUnsweptSlots() {
     return Math.clamp(slots.endSlot() - sweptEndSlot, 0, slots.size());
+  }
+
+  long getSweepNumber() {
+    return sweepNumber;
   }
 
   Restore getRestore() {
@@ -258,6 +307,7 @@ final class PartitionState implements CommandTarget {
       recordErasure();
       Retention.finishErasureIfComplete(run);
     }
+    EventDeadlines.updateSchedule(run, context);
     TimerEntry.updateSchedule(run, context);
     Outbox.updateSchedule(run, context.now());
     DeadLetters.updateFirstSequence(run, context);
@@ -348,7 +398,9 @@ final class PartitionState implements CommandTarget {
   }
 
   @Override
-  public void recordSweptSlots(int endSlot) {
-    sweptEndSlot = Math.max(sweptEndSlot, endSlot);
+  public void recordSweptSlots(int endSlot, long scanNumber) {
+    if (scanNumber == sweepNumber) {
+      sweptEndSlot = Math.max(sweptEndSlot, endSlot);
+    }
   }
 }

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.command.CommandEffects;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetterIndex;
 import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.SealLimits;
 import dev.mailrun.engine.restore.RunRowReader;
+import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
@@ -23,6 +25,7 @@ import dev.mailrun.protocol.ListCursor;
 import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.ListRuns;
 import dev.mailrun.protocol.PartitionPolicy;
+import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RestoreAction;
@@ -222,6 +225,30 @@ public final class TestPartition {
       purgedIds.forEach(runId -> getRun(runId).purge());
     }
     throw new AssertionError("Background work remains after 10,000 rounds");
+  }
+
+  /** Does the sweep as a leader does, if one is due. */
+  public void sweep() {
+    writeCheckpoint();
+    if (engine.countUnsweptSlots() == 0) {
+      return;
+    }
+    LogContext context = engine.getContext();
+    SweepPage page =
+        SweepPage.readPage(
+            store,
+            Slots.encodeKeyPrefix(0),
+            Slots.COUNT,
+            limits,
+            context.upgrader(),
+            run -> SweepPage.isScheduleLate(run, context));
+    var purge =
+        PurgeRun.newBuilder()
+            .setConvertsOnly(true)
+            .setScannedForUpgrades(true)
+            .setSweepNumber(engine.getSweepNumber());
+    page.runIds().forEach(runId -> getRun(runId).apply(Command.newBuilder().setPurge(purge)));
+    getRun("any").apply(Command.newBuilder().setPurge(purge.setSweptEndSlot(page.getEndSlot())));
   }
 
   public List<String> findDueRunIds(Table index) {

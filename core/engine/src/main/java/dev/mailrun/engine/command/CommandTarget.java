@@ -47,5 +47,5 @@ public interface CommandTarget {
   CommandResult applyRestoreStep(RunHandle handle, RestoreStep step);
 
   /** Records that no record below {@code endSlot} awaits conversion. */
-  void recordSweptSlots(int endSlot);
+  void recordSweptSlots(int endSlot, long scanNumber);
 }

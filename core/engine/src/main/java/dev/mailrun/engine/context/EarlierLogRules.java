@@ -136,6 +136,18 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether the sweep starts again when stored due times may have become too late. */
+  default boolean restartsSweeps() {
+    return true;
+  }
+
+  /**
+   * Returns whether a name that is due between two holds closes, whatever the times of the holds.
+   */
+  default boolean recordsClosings() {
+    return true;
+  }
+
   /** Returns whether an erasure also reaches the partitions of the keys of the run's events. */
   default boolean scrubsKeysAtErasure() {
     return true;

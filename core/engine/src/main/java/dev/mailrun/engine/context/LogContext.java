@@ -1,5 +1,6 @@
 package dev.mailrun.engine.context;
 
+import dev.mailrun.engine.format.ClusterHold;
 import dev.mailrun.engine.time.Millis;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.PartitionPolicy;
@@ -17,6 +18,7 @@ public record LogContext(
     EarlierLogRules rules,
     RunUpgrader upgrader,
     long holdReleasedAt,
+    ClusterHold lastHold,
     ArchiveHorizons horizons) {
   /** Returns the log time. */
   public long now() {

@@ -42,6 +42,17 @@ public final class KeySchedule {
   }
 
   /**
+   * Returns whether {@link #updateSchedule} makes {@code copy} due earlier. It changes the copy.
+   */
+  public static boolean isLate(Run copy, LogContext context) {
+    var index = new KeyIndex();
+    long storedTime = index.deriveDueTime(copy);
+    prepareRewind(copy, context);
+    updateSchedule(copy, context);
+    return index.deriveDueTime(copy) < storedTime;
+  }
+
+  /**
    * Dead letters or pending deliveries can keep a holder beyond its retention. It is then asked at
    * doubling intervals of up to one retention.
    */

@@ -16,6 +16,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
+import dev.mailrun.engine.wait.EventDeadlines;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.ResetRun;
@@ -185,6 +186,8 @@ public final class Resets {
     }
     record.getResetBuilder().clearFailure().setWasReopened(true);
     Rewinds.rewindRun(run, plan, request, failure, context);
+    // No name of a failed run closes, so a hold keeps those open whose time has passed since.
+    EventDeadlines.recordPresentHold(run, context);
   }
 
   private static void keepFollowUpRunId(Run run, LogContext context) {

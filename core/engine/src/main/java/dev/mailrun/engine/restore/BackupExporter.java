@@ -12,6 +12,7 @@ import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.engine.wait.EventDeadlines;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.RunRow;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class BackupExporter {
         RunRecord.Builder record = RecordCodec.decodeRecord(row.getValue().toByteArray());
         RestoredVersions.exportRecord(record, sourceBuilds, context.policy());
         ArchiveBackups.exportRecord(record, context);
+        EventDeadlines.exportRecord(record, context);
         builds.exportRecord(record);
         context.upgrader().exportRecord(record, context.clock());
         context.clock().exportRecord(record);

@@ -56,7 +56,7 @@ public final class PurgeHandler implements CommandHandler {
     PurgeRun purge = command.getPurge();
     LogContext context = partition.getContext();
     if (context.rules().isSweepCurrent(purge)) {
-      partition.recordSweptSlots(purge.getSweptEndSlot());
+      partition.recordSweptSlots(purge.getSweptEndSlot(), purge.getSweepNumber());
     }
     Run run = handle.getRun();
     if (run == null) {
@@ -64,6 +64,9 @@ public final class PurgeHandler implements CommandHandler {
     }
     if (run.isArchived()) {
       return Outcome.unchanged(RunResults.OK);
+    }
+    if (purge.getConvertsOnly() && context.rules().recordsClosings()) {
+      partition.prepareRun(run);
     }
     if (!purge.getConvertsOnly() && Archiver.isDue(run, context)) {
       partition.archiveRun(handle, run);

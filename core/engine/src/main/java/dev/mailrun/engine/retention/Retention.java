@@ -56,6 +56,11 @@ public final class Retention {
     }
   }
 
+  /** Returns whether the retention has become shorter since the last change of {@code run}. */
+  static boolean isExpiryScheduledLate(Run run, LogContext context) {
+    return computeExpiryTime(run, context) < getPurgeTime(run);
+  }
+
   static long getPurgeTime(Run run) {
     return run.record.hasPurgeAt() ? run.record.getPurgeAt() : Long.MAX_VALUE;
   }

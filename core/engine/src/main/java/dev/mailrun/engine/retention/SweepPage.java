@@ -1,15 +1,18 @@
 package dev.mailrun.engine.retention;
 
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.item.WriteBuffer;
+import dev.mailrun.engine.key.KeySchedule;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.seal.Sealer;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.engine.wait.EventDeadlines;
 import dev.mailrun.engine.wait.TimerEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Slots;
@@ -19,7 +22,7 @@ import java.util.function.Predicate;
 
 /**
  * One bounded scan of RUNS for the records that a purge would convert to the current format, or
- * schedule for the archive.
+ * schedule earlier.
  *
  * @param nextKey the least key that the scan has not covered
  */
@@ -63,6 +66,17 @@ public record SweepPage(List<String> runIds, byte[] nextKey, int scannedBytes) {
       }
       return new SweepPage(runIds, found ? cursor.getKey() : endKey, scannedBytes);
     }
+  }
+
+  /**
+   * Returns whether {@code run}, a copy, has work before the time at which its record schedules it.
+   */
+  public static boolean isScheduleLate(Run run, LogContext context) {
+    return Archiver.isUnscheduled(run, context)
+        || (context.rules().restartsSweeps()
+            && (Retention.isExpiryScheduledLate(run, context)
+                || EventDeadlines.isClosingUnscheduled(run, context)
+                || KeySchedule.isLate(run, context)));
   }
 
   /** Returns the exclusive end of the slots that this page and the earlier ones cover in full. */

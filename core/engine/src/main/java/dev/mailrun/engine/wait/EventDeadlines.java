@@ -2,6 +2,9 @@ package dev.mailrun.engine.wait;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.EventDeadline;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.format.StoredEventDeadlines;
+import dev.mailrun.engine.format.StoredEventDeadlinesOrBuilder;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.WaitEntry;
@@ -15,8 +18,11 @@ import java.util.List;
  * <p>As with a wait, every command first closes the names that are due, so the answer to a send
  * depends only on its stamp. The TIMERS entry records the closing without a send, so that a later
  * hold does not reopen the name. A deadline that passes during a hold gives up its entry, which
- * would hide that of a sleep, and takes effect with the first command after the release, even if
- * another hold has begun by then.
+ * would hide that of a sleep. The release starts a sweep, which records those closings.
+ *
+ * <p>A hold can begin before the timer or the sweep has reached a run. The partition therefore
+ * records up to which time the names had closed when the hold began, and each run applies that
+ * once.
  */
 public final class EventDeadlines {
   private EventDeadlines() {}
@@ -27,6 +33,7 @@ public final class EventDeadlines {
       return;
     }
     replaceDeadline(run, name, closesAt);
+    recordPresentHold(run, context);
     closeDueNames(run, context);
   }
 
@@ -52,19 +59,95 @@ public final class EventDeadlines {
     if (!run.record.hasEventDeadlines() || run.isClosed()) {
       return false;
     }
-    if (!TimeoutHolds.isRunHeld(run, context)) {
-      return closeNamesUpTo(run, context.now());
+    long closedThrough = getClosedThrough(run.record, context);
+    boolean isChanged = run.record.getEventDeadlinesOrBuilder().getClosedThrough() != 0;
+    if (isChanged) {
+      run.record.getEventDeadlinesBuilder().clearClosedThrough();
     }
-    long heldThrough = run.record.getEventDeadlinesOrBuilder().getHeldThrough();
-    boolean wasReleased = heldThrough != 0 && heldThrough < context.holdReleasedAt();
-    if (!wasReleased && !context.clock().isExpired(getDueTime(run))) {
+    if (!TimeoutHolds.isRunHeld(run, context)) {
+      return closeNamesUpTo(run, context.now()) || isChanged;
+    }
+    isChanged |= recordPresentHold(run, context);
+    if (isReleasedByTime(run.record, context) || context.clock().isExpired(getDueTime(run))) {
+      run.record.getEventDeadlinesBuilder().setHeldThrough(context.now());
+      isChanged = true;
+    }
+    return closeNamesUpTo(run, closedThrough) || isChanged;
+  }
+
+  /** Returns the time up to which the names of a held run had closed before the hold, or 0. */
+  private static long getClosedThrough(RunRecord.Builder record, LogContext context) {
+    StoredEventDeadlinesOrBuilder state = record.getEventDeadlinesOrBuilder();
+    long closedThrough = 0;
+    if (isReleasedByTime(record, context)) {
+      closedThrough = state.getHeldThrough();
+    } else if (state.getHoldNumber() != context.lastHold().getNumber()) {
+      closedThrough = context.lastHold().getClosedThrough();
+    }
+    return record.getTimeoutsHeld() ? 0 : Math.max(closedThrough, state.getClosedThrough());
+  }
+
+  /** A hold that began in version 4 has no number, so only the times show an earlier release. */
+  private static boolean isReleasedByTime(RunRecord.Builder record, LogContext context) {
+    long heldThrough = record.getEventDeadlinesOrBuilder().getHeldThrough();
+    return context.lastHold().getNumber() == 0
+        && heldThrough != 0
+        && heldThrough < context.holdReleasedAt();
+  }
+
+  /**
+   * Keeps the names that are open now from closing during the present hold of the cluster. Returns
+   * whether it changed {@code run}.
+   */
+  public static boolean recordPresentHold(Run run, LogContext context) {
+    StoredEventDeadlinesOrBuilder state = run.record.getEventDeadlinesOrBuilder();
+    if (!run.record.hasEventDeadlines()
+        || !context.policy().getTimeoutsHeld()
+        || state.getHoldNumber() == context.lastHold().getNumber()) {
       return false;
     }
-    run.record.getEventDeadlinesBuilder().setHeldThrough(context.now());
-    if (wasReleased && !run.record.getTimeoutsHeld()) {
-      closeNamesUpTo(run, heldThrough);
-    }
+    run.record.getEventDeadlinesBuilder().setHoldNumber(context.lastHold().getNumber());
     return true;
+  }
+
+  /** Gives the deadlines their TIMERS entry back after a release or a rewind. */
+  public static void updateSchedule(Run run, LogContext context) {
+    if (run.record.hasEventDeadlines() && context.rules().recordsClosings()) {
+      run.record.getEventDeadlinesBuilder().setHeldThrough(limitHeldThrough(run, context));
+    }
+  }
+
+  private static long limitHeldThrough(Run run, LogContext context) {
+    return TimeoutHolds.isRunHeld(run, context)
+        ? Math.min(run.record.getEventDeadlinesOrBuilder().getHeldThrough(), context.now())
+        : 0;
+  }
+
+  /** Returns whether a name has closed or is to close, and no TIMERS entry may record that. */
+  public static boolean isClosingUnscheduled(Run run, LogContext context) {
+    return run.record.hasEventDeadlines()
+        && !run.isClosed()
+        && (limitHeldThrough(run, context)
+                < run.record.getEventDeadlinesOrBuilder().getHeldThrough()
+            || (TimeoutHolds.isRunHeld(run, context)
+                && getDeadlines(run).getFirst().getClosesAt()
+                    <= getClosedThrough(run.record, context)));
+  }
+
+  /** Adds to a copy of an open run the closings that only the partition has recorded so far. */
+  public static void exportRecord(RunRecord.Builder record, LogContext context) {
+    if (!record.hasEventDeadlines() || !context.rules().recordsClosings()) {
+      return;
+    }
+    StoredEventDeadlines.Builder state = record.getEventDeadlinesBuilder();
+    if (record.getFinalStatusValue() == 0 && !record.getTimeoutsHeld()) {
+      state.setClosedThrough(
+          context.policy().getTimeoutsHeld()
+              ? getClosedThrough(record, context)
+              : Math.max(
+                  state.getClosedThrough(), Math.min(state.getHeldThrough(), context.now())));
+    }
+    state.clearHoldNumber();
   }
 
   /** Returns whether it closed any name. */

@@ -2,6 +2,7 @@ package dev.mailrun.engine.key;
 
 import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createPayload;
+import static dev.mailrun.engine.Commands.createStep;
 import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_CLAIM;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_RELEASE;
@@ -22,10 +23,12 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.EraseRun;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReplyState;
 import dev.mailrun.protocol.Slots;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +138,30 @@ class KeyRetentionTest extends KeyTestBase {
     setRetention(10 * RETENTION_MILLIS);
     advanceTime(RETENTION_MILLIS);
     assertThat(partition.getRun(RECORD_ID).acknowledge(1).getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
+  void shorterRetentionDeletesAKeyAndARunOutsideTheArchive() {
+    run.complete();
+    TestRun holder = startHolder();
+    IntStream.range(0, 20)
+        .forEach(index -> holder.commit(createCommit(createStep("pack", "x".repeat(60_000)))));
+    holder.complete();
+    advanceTime(2_000);
+    partition.setPolicy(partition.engine.getPolicy().toBuilder().setRunRetentionMs(1_000));
+    long staleNumber = partition.engine.getSweepNumber() - 1;
+    run.apply(
+        Command.newBuilder()
+            .setPurge(
+                PurgeRun.newBuilder()
+                    .setConvertsOnly(true)
+                    .setScannedForUpgrades(true)
+                    .setSweptEndSlot(Slots.COUNT)
+                    .setSweepNumber(staleNumber)));
+    partition.sweep();
+    advanceTime(0);
+
+    assertThat(partition.exportRows()).isEmpty();
   }
 
   private ReplyState request(String referenceId, boolean buffer) {

@@ -11,13 +11,17 @@ import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.EngineTestBase;
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SetTimeoutHold;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +155,85 @@ class EventDeadlineTest extends EngineTestBase {
     holdRun(false);
     holdCluster(true);
     assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+  }
+
+  private void passDeadlineDuringHold() {
+    closeAt("change", DEADLINE);
+    holdCluster(true);
+    sendAt(DEADLINE + 3_600_000, "scan");
+  }
+
+  private ResultCode sendAfterRestore() {
+    List<RunRow> rows = partition.exportRows();
+    TestPartition target = mode.createPartition();
+    target.now = partition.now;
+    target.restoreRows(rows, PartitionEngine.STATE_MACHINE_VERSION);
+    return target.getRun("order-17").send("change", "late").getCode();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDoesNotReopenANameThatClosedAtARelease(boolean isHeldAgain) {
+    passDeadlineDuringHold();
+    assertThat(sendAfterRestore()).isEqualTo(RESULT_CODE_ACCEPTED);
+    holdCluster(false);
+    holdCluster(isHeldAgain);
+
+    assertThat(sendAfterRestore()).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+  }
+
+  /** A continuous backup has only the records that have changed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sweepAfterAReleaseRecordsTheClosing(boolean isHeldAgain) {
+    passDeadlineDuringHold();
+    holdCluster(false);
+    holdCluster(isHeldAgain);
+    partition.sweep();
+
+    assertThat(
+            partition.<Boolean>callPinned(
+                "order-17", handle -> handle.getRun().mailbox.isNameOpen("change")))
+        .isFalse();
+  }
+
+  @Test
+  void nameClosesBetweenTwoHoldsAfterACorrectionOfTime() {
+    passDeadlineDuringHold();
+    partition.correctTime(-3_600_500);
+    holdCluster(false);
+    partition.sweep();
+    partition.now = DEADLINE;
+    partition.findDueRunIds(Table.TIMERS).forEach(runId -> partition.getRun(runId).expire());
+    holdCluster(true);
+
+    assertThat(sendAt(DEADLINE + 1, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+  }
+
+  @Test
+  void holdDoesNotReopenANameWhoseTimerIsLate() {
+    closeAt("change", DEADLINE);
+    holdCluster(true);
+    partition.now = DEADLINE;
+    holdCluster(false);
+    holdCluster(true);
+    closeAt("other", DEADLINE - 1);
+
+    assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+    assertThat(sendAt(DEADLINE, "other")).isEqualTo(RESULT_CODE_ACCEPTED);
+  }
+
+  @Test
+  void holdOfTheClusterKeepsANameWhoseTimePassedWhileTheRunWasFailed() {
+    closeAt("change", DEADLINE);
+    run.fail();
+    partition.now = DEADLINE;
+    partition.beginBatch();
+    holdCluster(true);
+    run.apply(
+        Command.newBuilder().setReset(ResetRun.newBuilder().setPosition(1).setRequestToken(1)));
+
+    assertThat(sendAt(DEADLINE, "change")).isEqualTo(RESULT_CODE_ACCEPTED);
   }
 
   @Test

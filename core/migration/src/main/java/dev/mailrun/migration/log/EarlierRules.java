@@ -118,6 +118,16 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean restartsSweeps() {
+    return version >= 5;
+  }
+
+  @Override
+  public boolean recordsClosings() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean scrubsKeysAtErasure() {
     return version >= 5;
   }

@@ -76,7 +76,11 @@ class EarlierFormatsTest {
     partition.apply(
         Command.newBuilder()
             .setRunId("run")
-            .setPurge(PurgeRun.newBuilder().setSweptEndSlot(150).setScannedForUpgrades(true))
+            .setPurge(
+                PurgeRun.newBuilder()
+                    .setSweptEndSlot(150)
+                    .setScannedForUpgrades(true)
+                    .setSweepNumber(partition.engine.getSweepNumber()))
             .build());
 
     assertThat(findUnconvertedRunIds()).isEmpty();

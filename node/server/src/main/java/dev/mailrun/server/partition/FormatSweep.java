@@ -2,7 +2,6 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
-import dev.mailrun.engine.retention.Archiver;
 import dev.mailrun.engine.retention.SweepPage;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
@@ -16,7 +15,8 @@ import java.util.ArrayDeque;
 /**
  * Converts the idle long runs that state machine version 1 left in a partition, so that their next
  * task does not read one key for each history entry, and stores the groups of its timers. From
- * version 4 it also schedules the closed runs of earlier versions for the archive.
+ * version 4 it also schedules the closed runs of earlier versions for the archive. It starts again
+ * whenever stored due times may have become too late, as after a shorter retention.
  *
  * <p>It scans the records page by page, and converts each one that is due. {@link RetentionService}
  * paces the sealing that follows. The sweep records its progress in the log, from which the next
@@ -43,6 +43,9 @@ final class FormatSweep implements Leadership.Service {
   /** The state machine version at which the scan began. A later one converts more records. */
   private int scanVersion;
 
+  /** The sweep number of the partition when the scan began. */
+  private long sweepNumber;
+
   FormatSweep(Leadership leadership) {
     this.leadership = leadership;
     this.slots = leadership.getReplica().getSlots();
@@ -65,7 +68,9 @@ final class FormatSweep implements Leadership.Service {
       submitCommand(queuedCommands.removeFirst());
     } else if (inFlightCount > 0) {
       return false;
-    } else if (scanVersion != getVersion()) {
+    } else if (scanVersion != getVersion()
+        || sweepNumber != leadership.getEngine().getSweepNumber()) {
+      sweepNumber = leadership.getEngine().getSweepNumber();
       scanVersion = getVersion();
       scannedEndSlot = sweptEndSlot;
       routingRunId = Slots.findRunId(slots.firstSlot());
@@ -98,7 +103,7 @@ final class FormatSweep implements Leadership.Service {
                 slots.endSlot(),
                 context.limits().inline(),
                 logContext.upgrader(),
-                run -> Archiver.isUnscheduled(run, logContext)),
+                run -> SweepPage.isScheduleLate(run, logContext)),
         page -> {
           nextKey = page.nextKey();
           scannedEndSlot = page.getEndSlot();
@@ -136,6 +141,7 @@ final class FormatSweep implements Leadership.Service {
             PurgeRun.newBuilder()
                 .setSweptEndSlot(sweptEndSlot)
                 .setConvertsOnly(true)
+                .setSweepNumber(sweepNumber)
                 .setScannedForUpgrades(true))
         .build();
   }
