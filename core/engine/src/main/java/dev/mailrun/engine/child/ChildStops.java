@@ -97,11 +97,6 @@ public final class ChildStops {
     }
   }
 
-  /** Returns whether the close of {@code parent} would apply a policy to a child. */
-  public static boolean hasStopsAtClose(Run parent) {
-    return !isEmpty(getState(parent).getAtCloseOrBuilder());
-  }
-
   public static boolean hasBatch(Run parent) {
     return getState(parent).getSendingCount() > 0;
   }

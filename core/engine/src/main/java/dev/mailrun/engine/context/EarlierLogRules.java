@@ -181,6 +181,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a failure counts as a stop of children before they have answered. */
+  default boolean assumesStoppedChildren(Run parent) {
+    return false;
+  }
+
   /**
    * Returns whether a reset also restores the last read, the names that were closed only with the
    * mailbox and the state before version 4, withdraws the decoding errors of its step, and holds

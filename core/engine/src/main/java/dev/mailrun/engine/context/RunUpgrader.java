@@ -7,6 +7,8 @@ import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Task;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a run that an earlier release stored the fields that the present rules expect. The defaults
@@ -38,9 +40,16 @@ public interface RunUpgrader {
    */
   default void recoverLastRead(Run run, LogContext context) {}
 
-  /** Returns whether {@code entry} may be from before version 4, which recorded no prior states. */
-  default boolean mayLackPriorState(Run run, HistoryEntry entry) {
-    return false;
+  /**
+   * The entries that a reset discards, each with its prior state.
+   *
+   * @param risk why the reset needs force, or null if each state is certain
+   */
+  record DiscardedStates(List<HistoryEntry> entries, @Nullable String risk) {}
+
+  /** Adds the prior states that are missing in {@code discarded}, the end of the run's history. */
+  default DiscardedStates completePriorStates(Run run, List<HistoryEntry> discarded) {
+    return new DiscardedStates(discarded, null);
   }
 
   /**

@@ -100,10 +100,14 @@ public final class ReadSearches {
           return;
         }
         search.setEndPosition(search.getEndPosition() - 1);
-        itemCount +=
-            1 + BlockGroups.getEvents(entry).size() + entry.getSerializedSize() / BYTES_PER_ITEM;
+        itemCount += countItems(entry);
       }
     }
+  }
+
+  /** Returns what reading {@code entry} costs of {@link #MAX_SEARCHED_ITEMS}. */
+  public static int countItems(HistoryEntry entry) {
+    return 1 + BlockGroups.getEvents(entry).size() + entry.getSerializedSize() / BYTES_PER_ITEM;
   }
 
   /** Returns whether the entry before {@code entry} must be visited too. */

@@ -6,7 +6,6 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_CLOSE_EVENT_AT;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 import static dev.mailrun.protocol.WaitResolution.WAIT_RESOLUTION_TIMEOUT;
 
-import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.Withdrawal;
 import dev.mailrun.engine.format.FailureState;
@@ -67,9 +66,7 @@ public final class PriorStates {
       return;
     }
     FailureState.Builder failure = run.record.getResetBuilder().getFailureBuilder();
-    // From version 5, the answers of the children tell whether a policy has stopped any.
-    failure.setStoppedChildren(
-        !context.rules().stopsResettableChildren() && ChildStops.hasStopsAtClose(run));
+    failure.setStoppedChildren(context.rules().assumesStoppedChildren(run));
     for (Membership membership : run.record.getKeysOrBuilder().getMembershipsList()) {
       failure
           .addMembershipsBuilder()
@@ -114,7 +111,7 @@ public final class PriorStates {
   }
 
   /** Returns the names that {@code entry} closes, now or at a deadline. */
-  static List<String> listClosedNames(HistoryEntry entry) {
+  private static List<String> listClosedNames(HistoryEntry entry) {
     if (entry.getMarker().getKind() == MARKER_KIND_CLOSE_EVENT_AT) {
       return List.of(entry.getMarker().getName());
     }

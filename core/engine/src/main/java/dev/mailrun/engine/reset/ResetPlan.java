@@ -12,6 +12,7 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.child.Children;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.context.RunUpgrader;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.deadletter.Withdrawal;
 import dev.mailrun.engine.format.FailureState;
@@ -64,9 +65,11 @@ final class ResetPlan {
               .formatted(HistoryTail.MAX_ITEM_COUNT));
     }
     String risk = request.getForce() ? null : plan.findRisk(run, tail);
-    String stateRisk = plan.addMissingPriorStates(run, tail, context);
-    if (risk == null && !request.getForce()) {
-      risk = stateRisk;
+    if (context.rules().restoresWholeState()) {
+      RunUpgrader.DiscardedStates states =
+          context.upgrader().completePriorStates(run, plan.discarded);
+      plan.discarded = states.entries();
+      risk = risk == null && !request.getForce() ? states.risk() : risk;
     }
     if (risk != null) {
       throw new Refusal(risk + "; set force to reset anyway");
@@ -172,21 +175,6 @@ final class ResetPlan {
       position--;
     }
     return new ResetPlan(tail, position, group);
-  }
-
-  /** Completes the prior states of the discarded entries. Returns why that needs force, or null. */
-  private @Nullable String addMissingPriorStates(Run run, HistoryTail tail, LogContext context) {
-    var states = new MissingPriorStates(run, tail, position);
-    discarded =
-        discarded.stream()
-            .map(
-                entry ->
-                    context.rules().restoresWholeState()
-                            && context.upgrader().mayLackPriorState(run, entry)
-                        ? states.addPriorState(entry)
-                        : entry)
-            .toList();
-    return states.findRisk();
   }
 
   /** Returns why the reset needs force, or null. */

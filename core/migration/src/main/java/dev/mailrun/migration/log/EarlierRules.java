@@ -3,6 +3,7 @@ package dev.mailrun.migration.log;
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.context.EarlierLogRules;
 import dev.mailrun.engine.deadletter.UnreadEvents;
+import dev.mailrun.engine.format.ChildStopStackOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.migration.record.RunOrigin;
@@ -155,6 +156,12 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   @Override
   public boolean stopsResettableChildren() {
     return version >= 5;
+  }
+
+  @Override
+  public boolean assumesStoppedChildren(Run parent) {
+    ChildStopStackOrBuilder stops = parent.record.getChildStopsOrBuilder().getAtCloseOrBuilder();
+    return version < 5 && (stops.getTopCount() > 0 || stops.getExternalId() != 0);
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Converts the runs of releases 0.1.0 and 0.2.0, which 0.3.0 left as they were. What needs only the
@@ -93,7 +94,12 @@ public class EarlierRunUpgrader implements RunUpgrader {
   }
 
   @Override
-  public boolean mayLackPriorState(Run run, HistoryEntry entry) {
+  public DiscardedStates completePriorStates(Run run, List<HistoryEntry> discarded) {
+    return MissingPriorStates.completeEntries(
+        run, discarded, entry -> mayPrecedeVersion4(run, entry));
+  }
+
+  private boolean mayPrecedeVersion4(Run run, HistoryEntry entry) {
     if (entry.getRecordedAt() <= origin.version3EndTime()) {
       return true;
     }

@@ -131,6 +131,7 @@ public final class KeyWorkload {
         SendEvent.newBuilder()
             .setName(random.nextInt(3) == 0 ? KeyWorkflows.PAYMENT : KeyWorkflows.SCAN)
             .setReferenceId(referenceId)
+            .setAwaitsReply(referenceId.endsWith("1"))
             .setPayload(Payload.newBuilder().setData(ByteString.copyFromUtf8(text))),
         buffer);
   }
