@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mailrun.sdk.ErrorCode;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.IfUnclaimed;
+import dev.mailrun.sdk.KeyInfo;
 import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.ReferenceId;
 import dev.mailrun.sdk.RequestRefusedException;
@@ -28,6 +29,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -179,8 +181,8 @@ class RepairTest {
     client.sendToKey("k1", SCAN, "buffered", ReferenceId.of("r1"), IfUnclaimed.BUFFER);
     assertThatThrownBy(() -> client.reset("a", ResetOptions.DEFAULT.withForce()))
         .hasMessageContaining("\"k2\" is in use");
-    assertThat(client.describeKey("k1")).isEmpty();
-    assertThat(client.listDeadLetters()).hasSize(1);
+    assertThat(client.describeKey("k1")).hasValue(new KeyInfo(Optional.empty(), 0, 1));
+    assertThat(client.listDeadLetters()).isEmpty();
 
     client.sendToKey("k2", SCAN, "redirected", ReferenceId.of("r2"), IfUnclaimed.REFUSE);
     assertThatThrownBy(() -> client.reset("a", ResetOptions.DEFAULT))
