@@ -25,12 +25,14 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadHistory;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SendEvent;
@@ -63,6 +65,7 @@ final class FormatSweepScenario {
   private static final String SLEEPING_RUN_ID = "sleeping";
   private static final String DRAINING_RUN_ID = "draining";
   private static final String CONTINUED_RUN_ID = "continued";
+  private static final String FAILED_RUN_ID = "failed";
   private static final int STEP_COUNT = 100;
   private static final Duration FAULT_PERIOD = Duration.ofSeconds(2);
 
@@ -114,6 +117,7 @@ final class FormatSweepScenario {
     scenario.createEqualDeadLetterAndEvent();
     scenario.createContinuedRun();
     scenario.createListedRuns();
+    scenario.createRunThatClosesTwice();
     var operator =
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
     simulation.faults.planFaults(FAULT_PERIOD, RestoreScenario.FAULT_KINDS, FAULT_PERIOD);
@@ -134,6 +138,7 @@ final class FormatSweepScenario {
     scenario.checkResend(operator);
     checkUnknownConflict(operator);
     scenario.checkUnreadEventPolicy(operator);
+    scenario.checkMailboxStaysClosed(operator);
     QueryResult firstPage = scenario.listSourceRuns(QueryResult.getDefaultInstance());
     scenario.checkIndexKeyIsRefused(firstPage);
     scenario.checkUpgradedTasks();
@@ -203,6 +208,34 @@ final class FormatSweepScenario {
     long letterCount = operator.describeRun(DRAINING_RUN_ID).getDeadLetterCount();
     if (letterCount != 0) {
       throw new Violation("DEAD-1", letterCount + " discarded events are dead letters");
+    }
+  }
+
+  private void createRunThatClosesTwice() {
+    applyToSource(createSendWithStart().setRunId(FAILED_RUN_ID).build());
+    CommitTask.Builder commit = CommitTask.newBuilder();
+    commit.getUnreadEventPolicyBuilder().addDiscardedNames(EVENT_NAME);
+    commit.addEntriesBuilder().setCloseMailbox(CloseMailboxEntry.getDefaultInstance());
+    commitToSource(FAILED_RUN_ID, commit);
+    commitToSource(FAILED_RUN_ID, commit);
+    commitToSource(FAILED_RUN_ID, CommitTask.newBuilder().setFail(Failure.getDefaultInstance()));
+  }
+
+  /**
+   * The reset discards only the second closeMailbox, which has no record of the state before it.
+   */
+  private void checkMailboxStaysClosed(Operator operator) {
+    var reset = ResetRun.newBuilder().setPosition(1).setForce(true).setRequestToken(1);
+    operator.executeCommands(
+        Stream.of(Command.newBuilder().setRunId(FAILED_RUN_ID).setReset(reset).build()));
+    Command.Builder send = Command.newBuilder().setRunId(FAILED_RUN_ID);
+    send.getSendBuilder().setName(EVENT_NAME).setReferenceId("late");
+    List<ResultCode> codes = new ArrayList<>();
+    operator.submitCommand(send.build(), result -> codes.add(result.getCode()));
+    simulation.cluster.waitUntil("the send is answered", operator::isIdle, Operator.TIMEOUT);
+    operator.executeCommands(Stream.of(RestoreScenario.createTermination(FAILED_RUN_ID)));
+    if (codes.getFirst() != ResultCode.RESULT_CODE_RUN_CLOSED) {
+      throw new Violation("RESET-7", "a reset has reopened a mailbox that a kept entry closed");
     }
   }
 

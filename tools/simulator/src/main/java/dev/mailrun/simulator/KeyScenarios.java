@@ -120,6 +120,7 @@ final class KeyScenarios {
     var scenario = new KeyScenarios(simulation);
     scenario.repeatSendsAndCheck();
     scenario.audit.acknowledgeDeadLettersOfRuns();
+
     // A late repetition can leave a last holder, which the key asks and then keeps for a retention.
     simulation.cluster.waitUntil(
         "no key has a row",
@@ -129,6 +130,7 @@ final class KeyScenarios {
         },
         SHORT_RETENTION.multipliedBy(3));
     scenario.audit.checkAbsentRecords();
+    scenario.audit.checkLowerBufferTimeout();
   }
 
   /** Restores a backup from the middle of the load, and repeats all requests there. */

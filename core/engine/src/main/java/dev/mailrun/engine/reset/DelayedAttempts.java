@@ -42,10 +42,21 @@ public final class DelayedAttempts {
     return true;
   }
 
-  /** Returns for how long a refused send can still arrive, or 0. */
-  static long getRemainingMillis(Run run, LogContext context) {
+  /** Refuses a reset while an attempt of a refused send can still arrive. */
+  static void checkExpired(Run run, LogContext context) throws Refusal {
     RunRecord.Builder adjusted = run.record.clone();
     context.clock().adjustCopy(adjusted);
-    return Math.max(0, adjusted.getReset().getDoubtEndTime() - context.now());
+    long remainingMillis = adjusted.getReset().getDoubtEndTime() - context.now();
+    if (remainingMillis > 0) {
+      throw new Refusal(
+          "The run has refused a send whose earlier attempt may still arrive; try again in "
+              + Math.ceilDiv(remainingMillis, 1_000)
+              + " s");
+    }
+  }
+
+  /** The sender of a delivery has recorded its refusal, so no delayed attempt may be accepted. */
+  static void fenceDeliveries(RunRecord.Builder record) {
+    record.setDeliveryFence(Math.max(record.getDeliveryFence(), record.getHighestAnsweredStamp()));
   }
 }

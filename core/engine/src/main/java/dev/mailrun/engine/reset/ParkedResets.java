@@ -42,7 +42,10 @@ final class ParkedResets {
       throw new Refusal(
           "A parked run cannot discard an operation on a key; choose a later position");
     }
+    DelayedAttempts.checkExpired(run, context);
     if (!request.getDryRun()) {
+      DelayedAttempts.fenceDeliveries(run.record);
+      Resets.keepFollowUpRunId(run, context);
       run.parkedResetTokenName = tokenName;
       Failure failure = run.payloads.loadFailure(run.record.getTaskFailure());
       Parking.resumeRun(run, context);

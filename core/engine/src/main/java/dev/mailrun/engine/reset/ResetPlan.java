@@ -65,15 +65,7 @@ final class ResetPlan {
               .formatted(HistoryTail.MAX_ITEM_COUNT));
     }
     String risk = request.getForce() ? null : plan.findRisk(run, tail);
-    if (context.rules().restoresWholeState()) {
-      RunUpgrader.DiscardedStates states =
-          context.upgrader().completePriorStates(run, plan.discarded);
-      plan.discarded = states.entries();
-      risk = risk == null && !request.getForce() ? states.risk() : risk;
-    }
-    if (risk != null) {
-      throw new Refusal(risk + "; set force to reset anyway");
-    }
+    plan.completeAndCheck(run, request, risk, context);
     return plan;
   }
 
@@ -82,16 +74,29 @@ final class ResetPlan {
     var tail = new HistoryTail(run.history);
     ResetPlan plan =
         request.hasPosition()
-            ? planAtPosition(tail, request.getPosition())
-            : planAtFailedStep(tail);
+            ? planAtPosition(tail, request.getPosition(), context)
+            : planAtFailedStep(tail, context);
     if (plan == null) {
       throw new Refusal("No step of the run has failed, so position is required");
     }
-    String effect = request.getForce() ? null : plan.findDiscardedEffect();
-    if (effect != null) {
-      throw new Refusal(effect + "; set force to reset anyway");
-    }
+    plan.completeAndCheck(run, request, plan.findDiscardedEffect(), context);
     return plan;
+  }
+
+  /**
+   * Adds the missing prior states, and refuses {@code risk} or a doubt about them without force.
+   */
+  private void completeAndCheck(
+      Run run, ResetRun request, @Nullable String risk, LogContext context) throws Refusal {
+    String reason = risk;
+    if (context.rules().restoresWholeState()) {
+      RunUpgrader.DiscardedStates states = context.upgrader().completePriorStates(run, discarded);
+      discarded = states.entries();
+      reason = risk == null ? states.risk() : risk;
+    }
+    if (reason != null && !request.getForce()) {
+      throw new Refusal(reason + "; set force to reset anyway");
+    }
   }
 
   /** Plans new attempts for the failed step of an open run, or returns null if it has none. */

@@ -16,7 +16,6 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
-import dev.mailrun.engine.wait.EventDeadlines;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.ResetRun;
@@ -128,15 +127,10 @@ public final class Resets {
   }
 
   private static ResetPlan planReset(Run run, ResetRun request, LogContext context) throws Refusal {
-    ResetPlan plan = ResetPlan.planReset(run, ResetVersions.addMarkerPosition(run, request), context);
+    ResetPlan plan =
+        ResetPlan.planReset(run, ResetVersions.addMarkerPosition(run, request), context);
     ResetVersions.checkMarkers(plan, request, context);
-    long remainingMillis = DelayedAttempts.getRemainingMillis(run, context);
-    if (remainingMillis > 0) {
-      throw new Refusal(
-          "The run has refused a send whose earlier attempt may still arrive; try again in "
-              + Math.ceilDiv(remainingMillis, 1_000)
-              + " s");
-    }
+    DelayedAttempts.checkExpired(run, context);
     return plan;
   }
 
@@ -177,20 +171,17 @@ public final class Resets {
         .setDispatchAt(context.now())
         .setTimeoutsHeld(
             request.getHoldTimeouts()
-                || (record.getTimeoutsHeld() && !context.rules().restoresWholeState()))
-        // The sender of a delivery has recorded RUN_CLOSED, so no delayed attempt may be accepted.
-        .setDeliveryFence(Math.max(record.getDeliveryFence(), record.getHighestAnsweredStamp()));
+                || (record.getTimeoutsHeld() && !context.rules().restoresWholeState()));
+    DelayedAttempts.fenceDeliveries(record);
     if (record.getCancellation() != CANCELLATION_NONE) {
       Failure cancellation = Failure.newBuilder().setType("Cancelled").build();
       record.setFailure(run.payloads.replaceFailure(record.getFailure(), cancellation));
     }
     record.getResetBuilder().clearFailure().setWasReopened(true);
     Rewinds.rewindRun(run, plan, request, failure, context);
-    // No name of a failed run closes, so a hold keeps those open whose time has passed since.
-    EventDeadlines.recordPresentHold(run, context);
   }
 
-  private static void keepFollowUpRunId(Run run, LogContext context) {
+  static void keepFollowUpRunId(Run run, LogContext context) {
     if (context.rules().numbersFollowUpRuns()) {
       ResetState.Builder state = run.record.getResetBuilder();
       state.setCountWithoutFollowUp(state.getCountWithoutFollowUp() + 1);

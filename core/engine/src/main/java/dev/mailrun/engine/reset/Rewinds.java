@@ -12,6 +12,7 @@ import dev.mailrun.engine.history.DiscardedEntries;
 import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.Scopes;
+import dev.mailrun.engine.wait.EventDeadlines;
 import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.Failure;
@@ -63,6 +64,8 @@ final class Rewinds {
         .clearDecodeFailureBuilds()
         .setMinWorkerProtocolVersion(
             Math.max(record.getMinWorkerProtocolVersion(), MIN_WORKER_PROTOCOL_VERSION));
+    // A hold keeps the names open that are reopened, or whose time has passed since the failure.
+    EventDeadlines.recordPresentHold(run, context);
     recordReset(run, plan, request, failure, context);
     if (context.rules().restoresWholeState() && discarded.stream().anyMatch(Withdrawal::isRead)) {
       ReadSearches.beginSearch(run, context);

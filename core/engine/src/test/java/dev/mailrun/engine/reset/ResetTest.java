@@ -257,6 +257,23 @@ class ResetTest extends EngineTestBase {
   }
 
   @Test
+  void parkedRunReopensNoNameForADelayedAttempt() {
+    run.openWait(createWait("payment").setTimeoutMs(0).setCloseOnTimeout(true));
+    TestRun sender = partition.startRun("sender");
+    sender.sendToRun("order-17", "payment");
+    Command attempt = sender.getNextDelivery().command();
+    assertThat(partition.apply(attempt).getCode()).isEqualTo(RESULT_CODE_EVENT_CLOSED);
+    run.send(createSend("payment", "p1").setDoubtMs(5_000));
+    run.failTask(true);
+
+    assertRefused(run, atPosition(0).setForce(true), "try again in 6 s");
+    partition.now += 6_000;
+    assertNeedsForce(atPosition(0), "a timeout");
+    partition.apply(attempt);
+    assertThat(run.listEvents()).isEmpty();
+  }
+
+  @Test
   void failedRunStaysClosedWhileAnAttemptOfARefusedSendCanArrive() {
     failAtStep();
     assertThat(run.send(createSend("a", "1").setDoubtMs(5_000)).getCode())

@@ -3,6 +3,7 @@ package dev.mailrun.simulator.key;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DeadLetter;
 import dev.mailrun.protocol.DescribeRun;
@@ -17,6 +18,7 @@ import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ReadKeyReferences;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.simulator.cluster.SimulatedCluster;
@@ -63,6 +65,28 @@ public final class KeyAudit {
   /** Lets the members expire. Until they do, their keys keep the reference IDs of their events. */
   public void acknowledgeDeadLettersOfRuns() {
     acknowledgeDeadLetters(listAllDeadLetters().stream());
+  }
+
+  /** An event expires at its own timeout, although an earlier one stays buffered for longer. */
+  public void checkLowerBufferTimeout() {
+    String key = "unclaimed";
+    for (int timeoutMillis : List.of(20_000, 100)) {
+      operator.changeSettings(ClusterSettings.newBuilder().setKeyBufferTimeoutMs(timeoutMillis));
+      var send =
+          SendEvent.newBuilder()
+              .setName(KeyWorkflows.SCAN)
+              .setReferenceId("after-" + timeoutMillis);
+      operator.submitCommand(Keys.createSend(key, send, true), _ -> {});
+      cluster.waitUntil("the event is buffered", operator::isIdle, Operator.TIMEOUT);
+    }
+    cluster.waitUntil(
+        "a buffered event expires", () -> !listDeadLetters().isEmpty(), Operator.TIMEOUT);
+    if (!listDeadLetters().getFirst().getEvent().getReferenceId().equals("after-100")) {
+      throw new Violation(
+          "KEY-9", "the first dead letter is not that of the lower timeout: " + listDeadLetters());
+    }
+    cluster.waitUntil("both events expire", () -> listDeadLetters().size() == 2, Operator.TIMEOUT);
+    acknowledgeDeadLetters(listDeadLetters().stream());
   }
 
   private List<DeadLetter> listAllDeadLetters() {
