@@ -20,7 +20,9 @@ print(json.dumps([compute_build_id([orders.ship]), list_change_ids([orders.ship]
 def inspect_application(directory: Path, carriers_body: str) -> Any:
     packages = directory / "site-packages"
     packages.mkdir(parents=True)
-    (packages / "orders.py").write_text("import carriers\ndef ship(context): carriers.book(context)")
+    (packages / "orders.py").write_text(
+        "import carriers\ndef ship(context): carriers.book(context)"
+    )
     (packages / "carriers.py").write_text(f"RAIL = 'rail'\ndef book(context): {carriers_body}")
     return json.loads(subprocess.check_output([sys.executable, "-c", MAIN_SOURCE, packages]))
 
@@ -38,6 +40,8 @@ def test_build_id_changes_with_a_call_in_another_installed_module(tmp_path: Path
         ("context.get_version('sea', 1), context.retire_version(RAIL, 2)", ["rail", "sea"]),
         ("context.get_version(latest_version=1, change_id='air')", ["air"]),
         ("context.get_version(context.run_id, 1)", None),
+        ("select = context.get_version; select('sea', 1)", None),
+        ("context.get_version(*['sea', 1])", None),
         ("[context.get_version(RAIL, 1) for RAIL in 'ab']", None),
     ],
 )

@@ -88,16 +88,17 @@ def _find_change_ids(source: bytes) -> set[str | None]:
     except (SyntaxError, ValueError):
         return set()
     constants = _find_constants(tree)
+    calls = {node.func: node for node in ast.walk(tree) if isinstance(node, ast.Call)}
     change_ids: set[str | None] = set()
     for node in ast.walk(tree):
-        if (
-            isinstance(node, ast.Call)
-            and isinstance(node.func, ast.Attribute)
-            and node.func.attr in _VERSION_METHODS
-            and len(node.args) + len(node.keywords) == 2
-        ):
-            keywords = [keyword.value for keyword in node.keywords if keyword.arg == "change_id"]
-            for argument in node.args[:1] or keywords:
+        if not isinstance(node, ast.Attribute) or node.attr not in _VERSION_METHODS:
+            continue
+        call = calls.get(node)
+        if call is None or any(isinstance(argument, ast.Starred) for argument in call.args):
+            change_ids.add(None)
+        elif len(call.args) + len(call.keywords) == 2:
+            keywords = [keyword.value for keyword in call.keywords if keyword.arg == "change_id"]
+            for argument in call.args[:1] or keywords:
                 name = argument.id if isinstance(argument, ast.Name) else ""
                 change_ids.add(_get_text(argument) or constants.get(name))
     return change_ids

@@ -34,18 +34,18 @@ class Received(Generic[T]):
         self.key: str | None = event["key"]
         self.headers: Mapping[str, str] = event["headers"]
         self._execution = execution
-        self._index = event["event"]
+        self._reference = execution.create_reference(event=event["event"])
         self._codec = codec
 
     def payload(self) -> T:
         """Decodes the payload. If the handler catches `PayloadDecodeError`, it is a dead letter."""
-        value: T = self._execution.read_payload({"event": self._index}, self._codec)
+        value: T = self._execution.read_payload(self._reference, self._codec)
         return value
 
     def reply(self, value: object) -> None:
         """Answers the sender, with the handler's next wait, step or result."""
         payload = self._execution.encode_or_park("the reply", value, encode_untyped)
-        self._execution.call("reply", event=self._index, value=payload)
+        self._execution.call("reply", value=payload, **self._reference)
 
     def matches(self, key: EventKey[Any]) -> bool:
         return self.name == key.name
@@ -88,7 +88,8 @@ class ChildRun(Generic[T]):
         self.run_id: str = child["runId"]
         self.outcome_key: EventKey[T] = EventKey(child["eventName"], result_type)
         """A key for a wait with a timeout or other keys. `payload()` acts as `await_result()`."""
-        self.outcome_key._reference = self._reference = {"child": child["child"]}
+        self._reference = execution.create_reference(child=child["child"])
+        self.outcome_key._reference = self._reference
         self._execution = execution
 
     def await_result(self) -> T:

@@ -4,6 +4,8 @@ import contextvars
 import decimal
 import inspect
 import threading
+import weakref
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NoReturn, TypeVar
@@ -17,8 +19,15 @@ from mailrun._steps import Step, StepContext, format_options
 
 T = TypeVar("T")
 
+# Keeps a call far below the size limit of a frame.
+_MAX_RELEASES_PER_CALL = 100_000
+
 Encoder = Callable[[Any, bool], Payload]
 """Takes a value, and `is_lenient`."""
+
+
+class _Reference(dict[str, Any]):
+    """Unlike a plain dictionary, it supports weak references."""
 
 
 class _ThreadState(threading.local):
@@ -44,6 +53,7 @@ class Execution:
     def __init__(self, channel: Channel, run_id: str) -> None:
         self._channel = channel
         self._run_id = run_id
+        self._released: deque[Message] = deque()
         # The channels of the running attempts. Their threads and any others take turns on them.
         self._step_channels: list[Channel] = []
         self._step_channels_lock = threading.Lock()
@@ -63,7 +73,15 @@ class Execution:
     def request_answer(self, call: Message) -> Message:
         if not self.is_in_handler():
             raise RuntimeError("WorkflowContext cannot be used inside a step or on another thread")
-        return self._channel.execute_call(call)
+        release_count = min(len(self._released), _MAX_RELEASES_PER_CALL)
+        released = [self._released.popleft() for _ in range(release_count)]
+        return self._channel.execute_call({**call, "released": released} if released else call)
+
+    def create_reference(self, **fields: int) -> Message:
+        """Names an event or a child, which the sidecar keeps until the result is unreachable."""
+        reference = _Reference(fields)
+        weakref.finalize(reference, self._released.append, fields)
+        return reference
 
     def call(self, call_type: str, **arguments: object) -> Any:
         return get_result(self.request_answer({"type": call_type, **arguments}))

@@ -52,6 +52,7 @@ record ContextCalls(
   }
 
   JsonNode executeCall(Message call) {
+    received.releaseValues(call);
     return switch (call.getType()) {
       case "wait" -> received.addEvents(awaitEvents(call));
       case "closeMailbox" -> {

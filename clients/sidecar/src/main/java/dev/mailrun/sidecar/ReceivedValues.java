@@ -7,17 +7,31 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sidecar.ReceivedValueCodec.ReceivedValue;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * The events and children of one execution, which the host names by their indexes. The worker's
- * cache counts their bytes, because a Java handler may also keep all that it has received.
+ * The events and children of one execution, which the host names by their indexes. Each is kept
+ * until the host releases it, so a handler needs memory only for what it still refers to.
  */
 final class ReceivedValues {
-  private final List<Received<?>> events = new ArrayList<>();
-  private final List<ChildRun<ReceivedValue>> children = new ArrayList<>();
+  private final Map<Integer, Received<?>> events = new HashMap<>();
+  private final Map<Integer, ChildRun<ReceivedValue>> children = new HashMap<>();
+  private int eventCount;
+  private int childCount;
+
+  /** Drops the values that {@code call} lists as released. */
+  synchronized void releaseValues(Message call) {
+    for (Message reference : call.getObjects("released")) {
+      if (reference.has("child")) {
+        children.remove(reference.getInt("child"));
+      } else {
+        events.remove(reference.getInt("event"));
+      }
+    }
+  }
 
   synchronized ArrayNode addEvents(List<? extends Received<?>> received) {
     ArrayNode array = Message.JSON.arrayNode();
@@ -25,14 +39,14 @@ final class ReceivedValues {
       ObjectNode node =
           array
               .addObject()
-              .put("event", events.size())
+              .put("event", eventCount)
               .put("name", event.name())
               .put("sequence", event.sequence())
               .put("referenceId", event.referenceId().value())
               .put("acceptedAt", event.acceptedAt().toEpochMilli())
               .put("key", event.key().orElse(null));
       node.set("headers", Message.formatMap(event.headers()));
-      events.add(event);
+      events.put(eventCount++, event);
     }
     return array;
   }
@@ -42,10 +56,10 @@ final class ReceivedValues {
     for (ChildRun<ReceivedValue> child : started) {
       array
           .addObject()
-          .put("child", children.size())
+          .put("child", childCount)
           .put("runId", child.runId())
           .put("eventName", Limits.CHILD_EVENT_PREFIX + child.runId());
-      children.add(child);
+      children.put(childCount++, child);
     }
     return array;
   }
@@ -71,11 +85,12 @@ final class ReceivedValues {
     return Message.formatValue(received.value());
   }
 
-  private static <T> T getElement(List<T> elements, Message reference, String field) {
+  private static <T> T getElement(Map<Integer, T> elements, Message reference, String field) {
     int index = reference.getInt(field);
-    if (index < 0 || index >= elements.size()) {
+    T element = elements.get(index);
+    if (element == null) {
       throw new IllegalArgumentException(field + " " + index + " is unknown to this execution");
     }
-    return elements.get(index);
+    return element;
   }
 }

@@ -3,6 +3,7 @@ package dev.mailrun.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.protocol.SourceBuild;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +14,13 @@ final class BuildsJson {
 
   static Stream<SourceBuild> readBuilds(JsonNode parent) {
     return parent.path("builds").valueStream().map(BuildsJson::readBuild);
+  }
+
+  /** Returns each build of either manifest once, whichever of them ran last. */
+  static List<SourceBuild> mergeBuilds(JsonNode first, JsonNode second) {
+    return LastBuilds.selectLast(
+        Stream.concat(readBuilds(first), readBuilds(second))
+            .map(build -> build.toBuilder().clearDeactivatedAt().build()));
   }
 
   private static SourceBuild readBuild(JsonNode json) {

@@ -2,6 +2,7 @@ package dev.mailrun.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.server.backup.RestoreService;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,18 +58,47 @@ final class StoredBackupLoader {
                         "not_found",
                         "Cluster %s has no backup for --at %s; see 'mailrun backups'"
                             .formatted(clusterId, time)));
-    manifest =
-        (ObjectNode)
-            RestoreCommand.callWithRetry(
-                client,
-                ApiRequest.of("GET", "v1", "stored-backups", backupId)
-                    .withParameter("attemptId", attemptId));
+    manifest = describeBackup(client, backupId);
+    String newestId =
+        backups.stream()
+            .filter(backup -> backup.path("clusterId").asText().equals(clusterId))
+            .map(backup -> backup.path("backupId").asText())
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    if (!isVerifyOnly && !newestId.equals(backupId)) {
+      addLaterBuilds(client, newestId);
+    }
     nodes =
         cluster
             .path("nodes")
             .valueStream()
             .map(node -> client.selectAddress(node.path("httpAddress").asText()))
             .toList();
+  }
+
+  private ObjectNode describeBackup(ApiClient client, String backupId)
+      throws IOException, InterruptedException {
+    return (ObjectNode)
+        RestoreCommand.callWithRetry(
+            client,
+            ApiRequest.of("GET", "v1", "stored-backups", backupId)
+                .withParameter("attemptId", attemptId));
+  }
+
+  /** A build of a later backup may have taken the restored runs past a change too. */
+  private void addLaterBuilds(ApiClient client, String laterBackupId)
+      throws IOException, InterruptedException {
+    List<SourceBuild> builds;
+    try {
+      builds = BuildsJson.mergeBuilds(manifest, describeBackup(client, laterBackupId));
+    } catch (ApiException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      // The later backup is damaged. Without builds, every version needs a choice.
+      builds = List.of();
+    }
+    BuildsJson.writeBuilds(manifest, builds);
   }
 
   private static long parseTime(String time) {

@@ -48,6 +48,10 @@ public final class ArchivedRun {
             && ArchiveRows.hasBody(value)
             && ArchiveRows.getTime(value) > context.horizons().historyTime();
     var opened = new ArchivedRun(stored, exists ? value : null);
+    // A backup stores what a restored run depends on only in the record without the history.
+    if (stored.record.hasRestored() && context.rules().constrainsVersions()) {
+      opened.run.record.setRestored(stored.record.getRestored());
+    }
     opened.run.payloads.selectFormat(
         context.rules().usesSha256(), context.rules().storesCodecMarks());
     return opened;

@@ -147,9 +147,7 @@ public final class RestoredVersions {
           .forEach(adjusted::addChangeIds);
       return adjusted.build();
     }
-    // An SDK of 0.3.0 ignores the choices, but takes version 0 of a change that is not listed.
-    boolean needsList = current.getProtocolVersion() < 4 && listChoices().containsValue(0);
-    if (logged == null ? !needsList : permitsAnyVersion() && !logged.getPositionKeys()) {
+    if (logged == null || (permitsAnyVersion() && !logged.getPositionKeys())) {
       return null;
     }
     Map<String, Integer> versions =
@@ -203,7 +201,7 @@ public final class RestoredVersions {
     }
     if (policy.containsChosenVersions(changeId)) {
       return ("Version %d of change \"%s\" is chosen for restored runs, but build \"%s\" selected %d."
-              + " Deploy code that has that version, with an SDK from 0.4.0 on, or choose another with 'mailrun versions set'")
+              + " Deploy code that has that version, or choose another with 'mailrun versions set'")
           .formatted(
               policy.getChosenVersionsOrThrow(changeId),
               changeId,

@@ -19,12 +19,15 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.context.DeliveryRules;
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.RunStatus;
@@ -282,6 +285,29 @@ class ArchiveTest extends EngineTestBase {
     target.beginBatch();
     target.writeCheckpoint();
     assertThat(target.store.dumpContents()).isEmpty();
+  }
+
+  @Test
+  void resetAfterASecondRestoreKnowsTheBuildsOfTheFirstBackup() {
+    TestPartition first = mode.createPartition();
+    first.restoreRows(partition.exportRows(), PartitionEngine.STATE_MACHINE_VERSION);
+    TestRun failed = first.getRun("order-17");
+    failed.commit(createCommit(createStep("pack", "1")));
+    failed.fail();
+    first.now += 60_000;
+    first.runBackgroundWork();
+    assertThat(first.<Boolean>callPinned("order-17", handle -> handle.getRun().isArchived()))
+        .isTrue();
+    TestPartition second = mode.createPartition();
+    second.now = first.now;
+    second.restoreRows(first.exportRows(), PartitionEngine.STATE_MACHINE_VERSION);
+
+    var reset = ResetRun.newBuilder().setPosition(1).setRequestToken(1);
+    second.getRun("order-17").apply(Command.newBuilder().setReset(reset));
+
+    RunRecord record = second.callPinned("order-17", handle -> handle.getRun().record.build());
+    assertThat(record.getClosedAt()).isZero();
+    assertThat(record.getRestored().hasEarlierBuildId()).isTrue();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static dev.mailrun.server.partition.TestCommands.createCommit;
 import static dev.mailrun.server.partition.TestCommands.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.KeyScheme;
@@ -157,26 +156,6 @@ class RestoredVersionChoiceTest {
     restore(harness.listLastBuilds());
 
     assertThat(passChange("source", 1)).isEqualTo(PARKED);
-  }
-
-  @Test
-  void workerOfProtocol3TakesVersion0OfAWaitingRunFromItsEarlierBuilds() {
-    harness.submit(createStart("run"));
-    var worker = new TestWorker(harness, "source", 1);
-    CommitTask.Builder sleep =
-        CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
-    sleep.addEntriesBuilder().getWaitBuilder().setTimeoutMs(70_000);
-    worker.commit(createCommit(worker.takeTasksAfter(100).getFirst(), sleep));
-    restore(harness.listLastBuilds());
-    harness.changePolicy(policy -> policy.putChosenVersions(CHANGE_ID, 0));
-    worker = new TestWorker(harness, TestWorker.createHello("other").setProtocolVersion(3), 1);
-    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
-    Task task = worker.takeTasksAfter(15_000).getFirst();
-
-    assertThat(task.hasEarlierBuilds()).isTrue();
-    assertThat(task.getEarlierBuilds().getChangeIdsList()).isEmpty();
-    assertThat(task.getEarlierBuilds().getAllowsDecodeError()).isTrue();
-    assertThat(commitVersion(worker, task, 0)).isZero();
   }
 
   @Test

@@ -54,11 +54,15 @@ final class EventDecoder implements ScopedState {
 
   private record RecordedError(Failure failure, int position) {}
 
+  private record RaisedError(PayloadDecodeException error, int position) {}
+
   private final ValueConverter values;
   private final HistoryCursor cursor;
   private final HandlerGate gate;
   private final Map<Call, RecordedError> recordedErrors = new ConcurrentHashMap<>();
   private final Map<Long, StepError> stepErrorsBySequence = new ConcurrentHashMap<>();
+
+  private volatile @Nullable RaisedError lastRaised;
 
   EventDecoder(ValueConverter values, HandlerGate gate) {
     this.values = values;
@@ -261,8 +265,30 @@ final class EventDecoder implements ScopedState {
   }
 
   private PayloadDecodeException raiseError(Call call, Failure error) {
-    recordedErrors.putIfAbsent(call, new RecordedError(error, cursor.getPosition() - 1));
-    return new PayloadDecodeException(error.getMessage(), null);
+    RecordedError recorded =
+        recordedErrors.computeIfAbsent(
+            call, unused -> new RecordedError(error, cursor.getPosition() - 1));
+    var raised = new PayloadDecodeException(error.getMessage(), null);
+    lastRaised = new RaisedError(raised, recorded.position());
+    return raised;
+  }
+
+  /**
+   * Returns the failure of a handler that has not caught {@code cause}. If that is a decoding error
+   * that a step or wait has followed, as in a {@code finally} block, fixed code gets it again.
+   */
+  Failure describeUncaught(Throwable cause) {
+    Failure failure = Failures.captureWithStackTrace(cause);
+    RaisedError raised = lastRaised;
+    if (raised == null
+        || !raised.error().equals(cause)
+        || cursor.hasOnlyMarkersFrom(raised.position())) {
+      return failure;
+    }
+    String remedy =
+        "The handler went on after this error, so every replay repeats it. After the fix, run 'mailrun reset --position %d'. "
+            .formatted(raised.position());
+    return failure.toBuilder().setMessage(remedy + failure.getMessage()).build();
   }
 
   private @Nullable MarkerEntry peekMarker() {

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
+import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.internal.codec.CodecRules;
 import dev.mailrun.sdk.internal.codec.ThreadRules;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
@@ -40,6 +41,7 @@ public final class HandlerExecution implements Runnable {
   private final StepSignals signals;
   private final HistoryCursor cursor;
   private final ValueConverter values;
+  private final EventDecoder decoder;
   private final ReplayContext context;
   private final @Nullable AmbiguousHistoryException ambiguity;
 
@@ -64,7 +66,7 @@ public final class HandlerExecution implements Runnable {
     var buffer = new CommitBuffer(task, createPolicy(definition), codecRecord);
     this.cursor = new HistoryCursor(task.getRunId(), buffer, gate, history, earlierDecoder);
     this.values = new ValueConverter(definition.codec(), codecRecord, cursor, earlierDecoder);
-    var decoder = new EventDecoder(values, gate);
+    this.decoder = new EventDecoder(values, gate);
     this.context =
         new ReplayContext(
             task,
@@ -153,6 +155,9 @@ public final class HandlerExecution implements Runnable {
           : cursor.finish(description, commit -> commit.setFail(failure));
     } catch (RunCancelledException e) {
       throw cursor.finish("cancellation", commit -> commit.setCancelled(true));
+    } catch (PayloadDecodeException e) {
+      gate.checkActive();
+      throw gate.unwind(cursor.createFailure(decoder.describeUncaught(e), false));
     }
   }
 

@@ -9,7 +9,6 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Permit;
@@ -276,7 +275,6 @@ final class HistoryCursor implements ScopedState {
 
   /** A replay skips the change, so the handler must not be able to catch its failure. */
   void changeLabel(String name, @Nullable String label) {
-    requireVersion4("a label");
     try {
       buffer.changeLabel(name, label);
     } catch (IllegalStateException e) {
@@ -350,7 +348,6 @@ final class HistoryCursor implements ScopedState {
 
   /** Ends the task with {@code request}. It returns if a later task resumes this handler. */
   void awaitPermit(PermitRequest request) {
-    requireVersion4("a limit on a step");
     // If a replay has outlasted one permit, the next one should find the handler at its step.
     boolean prefersBlocking =
         findPermit() != null || (gate.expectsResumption() && replayCost >= BLOCKING_REPLAY_COST);
@@ -391,18 +388,9 @@ final class HistoryCursor implements ScopedState {
     if (recorded != null) {
       return diverge(recorded, description);
     }
-    boolean canRetryStep = getTask().getStateMachineVersion() > Limits.MIN_SUPPORTED_VERSION;
     return gate.unwind(
         createFailure(
-            FailTask.newBuilder().setCause(cause).setPark(true).setReplacesFailure(canRetryStep)));
-  }
-
-  /** Fails the task if its partition cannot yet record {@code call}, which is new in version 4. */
-  void requireVersion4(String call) {
-    if (getTask().getStateMachineVersion() <= Limits.MIN_SUPPORTED_VERSION) {
-      String message = call + " needs state machine version 4; upgrade every node first";
-      throw crash(new IllegalStateException(message));
-    }
+            FailTask.newBuilder().setCause(cause).setPark(true).setReplacesFailure(true)));
   }
 
   /** Fails the task, so that the node retries it and eventually parks the run. */

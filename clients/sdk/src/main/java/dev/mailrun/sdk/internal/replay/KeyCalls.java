@@ -3,7 +3,6 @@ package dev.mailrun.sdk.internal.replay;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyEntry;
 import dev.mailrun.protocol.KeyOperation;
-import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.sdk.Names;
 import dev.mailrun.sdk.workflow.KeyInUseException;
@@ -22,7 +21,6 @@ final class KeyCalls {
     HistoryEntry attempted = HistoryEntry.newBuilder().setKey(request).build();
     HistoryEntry recorded = cursor.peek();
     if (recorded == null) {
-      requireSupport(cursor);
       recorded = cursor.resolve(attempted);
     }
     KeyEntry entry = recorded.getKey();
@@ -39,13 +37,6 @@ final class KeyCalls {
                   .formatted(Limits.MAX_KEYS_PER_RUN, key, Limits.MAX_SUBSCRIBER_COUNT));
       default ->
           throw new TerminalException("key \"" + key + "\" is refused: " + entry.getResult());
-    }
-  }
-
-  /** Fails the task, so that the run continues once the cluster is upgraded. */
-  static void requireSupport(HistoryCursor cursor) {
-    if (cursor.getTask().getStateMachineVersion() < Keys.FIRST_VERSION) {
-      throw cursor.crash(new IllegalStateException("keys need release 0.4.0 on every node"));
     }
   }
 }

@@ -70,7 +70,6 @@ final class MarkerRecorder {
   private boolean replayAction(HistoryEntry attempted, Predicate<MarkerEntry> isSameAction) {
     HistoryEntry recorded = cursor.peek();
     if (recorded == null) {
-      cursor.requireVersion4(Failures.describeCall(attempted));
       return false;
     }
     if (recorded.getMarker().getKind() != attempted.getMarker().getKind()
@@ -95,6 +94,9 @@ final class MarkerRecorder {
     int version = oldestVersion;
     if (knownVersion != null) {
       version = knownVersion;
+      if (versions.lastsForIteration(changeId)) {
+        versions.addUnmarkedCall(changeId, cursor.getPosition());
+      }
     } else if (recorded == null) {
       version = selectNewVersion(changeId, oldestVersion, latestVersion);
       HistoryEntry.Builder entry = createEntry(MARKER_KIND_VERSION, changeId, version).toBuilder();

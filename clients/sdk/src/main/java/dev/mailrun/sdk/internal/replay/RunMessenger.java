@@ -24,7 +24,6 @@ import dev.mailrun.sdk.workflow.ChildFailedException;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.ChildStartException;
-import dev.mailrun.sdk.workflow.ParentClosePolicy;
 import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import java.util.ArrayList;
@@ -78,12 +77,6 @@ final class RunMessenger implements ScopedState {
         HistoryEntry batch = createBatch(starts.subList(requestIndex, starts.size()));
         for (int index = 0; index <= batch.getStartChild().getFollowingCount(); index++) {
           ChildRequest child = requests.get(requestIndex + index);
-          if (child.parentClosePolicy() != ParentClosePolicy.ABANDON) {
-            cursor.requireVersion4("a parent close policy");
-          }
-          if (!child.labels().isEmpty()) {
-            cursor.requireVersion4("a label");
-          }
           values.checkTransfer("the input of child \"" + child.runId() + "\"", child.input());
         }
         recorded = cursor.resolve(batch);
@@ -212,9 +205,6 @@ final class RunMessenger implements ScopedState {
     HistoryEntry attempted = HistoryEntry.newBuilder().setSendEvent(request).build();
     HistoryEntry recorded = cursor.peek();
     if (recorded == null) {
-      if (isToKey) {
-        KeyCalls.requireSupport(cursor);
-      }
       values.checkTransfer("the payload of event \"" + eventName + "\"", payload);
       recorded = cursor.resolve(attempted);
     }

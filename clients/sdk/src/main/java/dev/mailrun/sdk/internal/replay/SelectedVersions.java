@@ -53,14 +53,20 @@ final class SelectedVersions implements ScopedState {
 
   /** Notes that a record replaces the code from {@code firstPosition} on in later replays. */
   void forgetUnmarkedCallsFrom(int firstPosition) {
-    unmarkedPositionsByChangeId.values().removeIf(position -> position >= firstPosition);
+    // The call of an iteration that is still open may precede the scope, at the same position.
+    unmarkedPositionsByChangeId
+        .entrySet()
+        .removeIf(call -> call.getValue() >= firstPosition && !lastsForIteration(call.getKey()));
+  }
+
+  /** Returns whether the change has version 0 until an open iteration ends. */
+  boolean lastsForIteration(String changeId) {
+    return iterationChangeIds.stream().anyMatch(changeIds -> changeIds.contains(changeId));
   }
 
   /** Returns null if the handler has not passed the change, or its version has expired. */
   @Nullable Integer getVersion(String changeId) {
-    return iterationChangeIds.stream().anyMatch(changeIds -> changeIds.contains(changeId))
-        ? Integer.valueOf(0)
-        : versionsByChangeId.get(changeId);
+    return lastsForIteration(changeId) ? Integer.valueOf(0) : versionsByChangeId.get(changeId);
   }
 
   /** Sets the version of a change for the generation, unless it has one. */

@@ -8,7 +8,6 @@ import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.StepFailures;
-import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -246,13 +245,7 @@ record StepRunner(
     }
     decoder.recordErrorsBeforeSteps(undecodableSequences);
     for (StepBranch branch : branches) {
-      StepEntry outcome = outcomes[branch.index()];
-      if (outcome.hasRetryAfterMs()
-          && gate.getTask().getStateMachineVersion() < StepLimits.FIRST_VERSION) {
-        // The backoff that follows in the same commit still has the value.
-        outcome = outcome.toBuilder().clearRetryAfterMs().build();
-      }
-      cursor.append(HistoryEntry.newBuilder().setStep(outcome).build());
+      cursor.append(HistoryEntry.newBuilder().setStep(outcomes[branch.index()]).build());
     }
     return round.error();
   }

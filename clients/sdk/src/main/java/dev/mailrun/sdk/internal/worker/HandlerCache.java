@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * evicted oldest first. A cached handler has seen only committed entries, so it stays valid if
  * another worker extends the history.
  *
+ * <p>A handler may retain all that it has seen, and is charged for that. Beside the budget, the
+ * latest handler that exceeds it is kept, because its replay would need the same memory again.
+ *
  * <p>Handlers are numbered, so that a node learns of evictions from one number in later commits. It
  * then sends the whole history at once, instead of a suffix that the worker cannot use.
  */
 final class HandlerCache {
-  /** A handler rarely retains its whole history, so a few of any size are kept. */
-  private static final int MIN_HANDLER_COUNT = 4;
-
   /**
    * The uncached tasks that are not admitted after each eviction. A cache that admits every handler
    * of many more runs than it holds evicts each before its next task. With few admissions, the runs
@@ -55,6 +55,7 @@ final class HandlerCache {
   private final int maxCount;
   private final long maxBytes;
   private final SequencedMap<RunIdentity, BlockedHandler> handlers = new LinkedHashMap<>();
+  private @Nullable RunIdentity oversizedRun;
   private long chargedBytes;
   private long firstNumber;
   private long nextNumber;
@@ -93,6 +94,12 @@ final class HandlerCache {
 
   void put(RunIdentity run, BlockedHandler handler) {
     evict(run);
+    if (isOversized(handler)) {
+      if (oversizedRun != null) {
+        evict(oversizedRun);
+      }
+      oversizedRun = run;
+    }
     handlers.put(run, handler);
     chargedBytes += computeCharge(handler);
     while (handlers.size() > maxCount || chargedBytes > maxBytes) {
@@ -108,6 +115,7 @@ final class HandlerCache {
     BlockedHandler handler = handlers.remove(run);
     if (handler != null) {
       chargedBytes -= computeCharge(handler);
+      oversizedRun = isOversized(handler) ? null : oversizedRun;
     }
     return handler;
   }
@@ -124,6 +132,10 @@ final class HandlerCache {
   }
 
   private long computeCharge(BlockedHandler handler) {
-    return Math.min(handler.sizeBytes(), maxBytes / MIN_HANDLER_COUNT);
+    return isOversized(handler) ? 0 : handler.sizeBytes();
+  }
+
+  private boolean isOversized(BlockedHandler handler) {
+    return handler.sizeBytes() > maxBytes;
   }
 }

@@ -6,18 +6,12 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.EventKey;
-import dev.mailrun.sdk.workflow.ChildRequest;
-import dev.mailrun.sdk.workflow.ChildRun;
-import dev.mailrun.sdk.workflow.ParentClosePolicy;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
-import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class RunMessengerTest implements TaskOwner {
   private Decision decision;
@@ -43,38 +37,6 @@ final class RunMessengerTest implements TaskOwner {
 
     assertThat(decision.commands().getLast().getCommit().getComplete().getData().toStringUtf8())
         .isEqualTo("\"TerminalException\"");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"cancel_child", "close_event_at", "parent close policy"})
-  void callOfVersion4FailsTheTaskOfAPartitionAtVersion3(String call) {
-    HistoryEntry.Builder entry = HistoryEntry.newBuilder();
-    entry
-        .getStartChildBuilder()
-        .setRunId("a")
-        .setWorkflow("leg")
-        .setResult(ResultCode.RESULT_CODE_STARTED);
-
-    replayEntry(
-        entry,
-        (context, input) -> {
-          ChildRun<String> child = context.startChild("a", "leg", null, String.class);
-          switch (call) {
-            case "cancel_child" -> child.cancel();
-            case "close_event_at" ->
-                context.closeEventAt(EventKey.of("a", String.class), Instant.EPOCH);
-            default ->
-                context.startChild(
-                    new ChildRequest("b", "leg", null)
-                        .withParentClosePolicy(ParentClosePolicy.CANCEL),
-                    String.class);
-          }
-          return "done";
-        });
-
-    assertThat(decision.commands()).hasSize(1);
-    assertThat(decision.commands().getFirst().getFailTask().getCause().getMessage())
-        .contains(call, "upgrade every node first");
   }
 
   private void replayEntry(HistoryEntry.Builder entry, Workflow<Void, String> handler) {

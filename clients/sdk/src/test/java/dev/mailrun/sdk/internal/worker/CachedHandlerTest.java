@@ -6,6 +6,7 @@ import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,29 @@ final class CachedHandlerTest {
 
     assertThat(executionCount).hasValue(countAtWait + 1);
     assertThat(harness.getResultJson()).isEqualTo("\"first second\"");
+  }
+
+  @Test
+  void onlyOneHandlerAboveTheBudgetIsKept() {
+    harness.setLimits(8, 1 << 20, 256);
+    harness.deploy(
+        (context, unused) -> {
+          executionCount.incrementAndGet();
+          String document = context.step("scan", String.class, step -> "x".repeat(600_000));
+          return context.waitFor(PAYMENT).payload() + document.length();
+        });
+    for (String runId : List.of("first", "second")) {
+      harness.submitStart(runId, null);
+      harness.waitUntilIdle();
+    }
+    int countAtWaits = executionCount.get();
+
+    harness.submitSend("second", PAYMENT, "paid");
+    harness.waitUntilIdle();
+    assertThat(executionCount).hasValue(countAtWaits);
+    harness.submitSend("first", PAYMENT, "paid");
+    harness.waitUntilIdle();
+    assertThat(executionCount.get()).isGreaterThan(countAtWaits);
   }
 
   private Workflow<Integer, String> createHandler(int labelCount) {

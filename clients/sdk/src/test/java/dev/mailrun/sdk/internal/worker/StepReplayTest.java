@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure;
@@ -312,6 +313,22 @@ final class StepReplayTest {
     harness.deploy(createUnlockingHandler(Double.class));
     harness.advanceTime(Duration.ofHours(1));
     assertThat(harness.getResultJson()).isEqualTo("9.5");
+  }
+
+  @Test
+  void resetLetsFixedCodeDecodeAnEventWhoseErrorHasPassedAStepInFinally() {
+    harness.run(createUnlockingHandler(Long.class));
+    harness.send(FIRST, 9.5);
+    for (int count = 0; count < 5; count++) {
+      harness.advanceTime(Duration.ofSeconds(2));
+    }
+    assertThat(harness.describe().getFailure().getMessage()).contains("mailrun reset --position 1");
+    harness.deploy(createUnlockingHandler(Double.class));
+
+    harness.reset(ResetRun.newBuilder().setPosition(1).setForce(true));
+
+    assertThat(harness.getResultJson()).isEqualTo("9.5");
+    assertThat(harness.describe().getDeadLetterCount()).isZero();
   }
 
   private static Workflow<Integer, Object> createUnlockingHandler(Class<?> type) {

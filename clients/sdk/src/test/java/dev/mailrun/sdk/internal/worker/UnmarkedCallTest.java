@@ -65,7 +65,7 @@ final class UnmarkedCallTest {
             state -> {
               context.waitFor(SCAN);
               change.accept(context);
-              context.step("bill", step -> {});
+              context.scope("billing", () -> context.step("bill", step -> {}));
               return Loop.next(state);
             });
   }
