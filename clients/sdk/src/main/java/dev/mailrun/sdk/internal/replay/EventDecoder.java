@@ -54,15 +54,13 @@ final class EventDecoder implements ScopedState {
 
   private record RecordedError(Failure failure, int position) {}
 
-  private record RaisedError(PayloadDecodeException error, int position) {}
-
   private final ValueConverter values;
   private final HistoryCursor cursor;
   private final HandlerGate gate;
   private final Map<Call, RecordedError> recordedErrors = new ConcurrentHashMap<>();
   private final Map<Long, StepError> stepErrorsBySequence = new ConcurrentHashMap<>();
 
-  private volatile @Nullable RaisedError lastRaised;
+  private volatile @Nullable RecordedError lastRaised;
 
   EventDecoder(ValueConverter values, HandlerGate gate) {
     this.values = values;
@@ -265,12 +263,10 @@ final class EventDecoder implements ScopedState {
   }
 
   private PayloadDecodeException raiseError(Call call, Failure error) {
-    RecordedError recorded =
+    lastRaised =
         recordedErrors.computeIfAbsent(
             call, unused -> new RecordedError(error, cursor.getPosition() - 1));
-    var raised = new PayloadDecodeException(error.getMessage(), null);
-    lastRaised = new RaisedError(raised, recorded.position());
-    return raised;
+    return new PayloadDecodeException(error.getMessage(), null);
   }
 
   /**
@@ -279,9 +275,10 @@ final class EventDecoder implements ScopedState {
    */
   Failure describeUncaught(Throwable cause) {
     Failure failure = Failures.captureWithStackTrace(cause);
-    RaisedError raised = lastRaised;
+    RecordedError raised = lastRaised;
+    // A handler in another language raises its own exception, with the same message.
     if (raised == null
-        || !raised.error().equals(cause)
+        || !raised.failure().getMessage().equals(failure.getMessage())
         || cursor.hasOnlyMarkersFrom(raised.position())) {
       return failure;
     }

@@ -7,7 +7,6 @@ import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
-import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.internal.codec.CodecRules;
 import dev.mailrun.sdk.internal.codec.ThreadRules;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
@@ -96,7 +95,7 @@ public final class HandlerExecution implements Runnable {
       runToEnd();
     } catch (Throwable cause) {
       if (!gate.isUnwinding()) {
-        var unused = cursor.crash(cause);
+        var unused = cursor.crash(cause, decoder.describeUncaught(cause));
       }
     }
   }
@@ -155,9 +154,6 @@ public final class HandlerExecution implements Runnable {
           : cursor.finish(description, commit -> commit.setFail(failure));
     } catch (RunCancelledException e) {
       throw cursor.finish("cancellation", commit -> commit.setCancelled(true));
-    } catch (PayloadDecodeException e) {
-      gate.checkActive();
-      throw gate.unwind(cursor.createFailure(decoder.describeUncaught(e), false));
     }
   }
 

@@ -395,11 +395,16 @@ final class HistoryCursor implements ScopedState {
 
   /** Fails the task, so that the node retries it and eventually parks the run. */
   Suspension crash(Throwable cause) {
+    return crash(cause, Failures.captureWithStackTrace(cause));
+  }
+
+  /** Like {@link #crash(Throwable)}, with the {@code description} that the run shows. */
+  Suspension crash(Throwable cause, Failure description) {
     boolean park =
         cause instanceof ValueConverter.IncompatibleValueException
             || cause instanceof AmbiguousHistoryException
             || (cause instanceof ForeignFailure foreign && foreign.getDetails().parksRun());
-    return gate.unwind(createFailure(Failures.captureWithStackTrace(cause), park));
+    return gate.unwind(createFailure(description, park));
   }
 
   Decision createFailure(Failure cause, boolean park) {

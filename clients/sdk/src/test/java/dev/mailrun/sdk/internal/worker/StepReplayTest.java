@@ -399,7 +399,8 @@ final class StepReplayTest {
     assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
     assertThat(harness.describe().getFailure().getMessage())
         .isEqualTo(
-            "run \"run\" departs from its history at position 0: recorded wait for [first], attempted step \"ship\"");
+            "run \"run\" departs from its history at position 0: recorded wait for [first], attempted step \"ship\"."
+                + " Deploy code that matches the history, or discard the rest of it with 'mailrun reset --position 0'");
 
     harness.deploy((context, unused) -> "early");
     harness.resume();
