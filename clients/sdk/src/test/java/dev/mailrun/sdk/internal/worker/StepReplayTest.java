@@ -404,7 +404,7 @@ final class StepReplayTest {
 
     harness.deploy((context, unused) -> "early");
     harness.resume();
-    assertThat(harness.describe().getFailure().getMessage()).endsWith("attempted completion");
+    assertThat(harness.describe().getFailure().getMessage()).contains("attempted completion.");
 
     harness.deploy((context, unused) -> context.waitFor(FIRST).payload());
     harness.resume();
