@@ -21,8 +21,8 @@ class SendBatchCommandTest extends ScriptedServerTestBase {
 
   /**
    * Sends 1,001 events, of which 998 and 999 get status 503 and {@code code} in the first batch.
+   * The file has a byte order mark and CRLF, as Windows PowerShell writes it.
    */
-  /** The file has a byte order mark and CRLF, as Windows PowerShell writes it. */
   private TestInstallation.Result sendEvents(String code) throws IOException {
     server.createContext(
         "/v1/events",
