@@ -63,10 +63,10 @@ final class DeployTest extends HandlerTestBase {
     var released = new CompletableFuture<Void>();
     Worker worker =
         startRun(
-            (context, input) -> {
+            (context, _) -> {
               effects.add("started");
               released.join();
-              return guardedCode.run(context, input);
+              return guardedCode.run(context, null);
             });
     waitForEffect("started");
     killWorker(worker);

@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
+import static dev.mailrun.protocol.EventReads.NEXT_STEP_MARKER_NAME;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 
 import dev.mailrun.protocol.CompletedSteps;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class EventDecoder implements ScopedState {
   private static final String KEY_TYPE_MARKER_NAME = "payload";
   private static final String STEP_MARKER_NAME = "in step";
-  private static final String NEXT_STEP_MARKER_NAME = "in next step";
   private static final int MAX_MARKER_NAME_CHARS = 128;
 
   private record Call(long sequence, String markerName) {}

@@ -174,8 +174,8 @@ final class ScopeRunner {
 
     /** Passes the next entry if it is a result or a state of this scope, or else returns null. */
     @Nullable Loop<S> replayOutcome() {
-      MarkerEntry marker =
-          cursor.peekWithFailures() instanceof HistoryEntry entry ? entry.getMarker() : null;
+      HistoryEntry entry = cursor.peekWithFailures();
+      MarkerEntry marker = entry == null ? null : entry.getMarker();
       if (marker == null || marker.hasFailure() || !isOwnRecord(marker)) {
         return null;
       }
