@@ -70,6 +70,28 @@ because they decide whether a `catch` may see a decoding error.
 A backup cannot show a deploy or rollback that followed it. `rollbackAfterTheBackupIsInvisibleToTheBuildOfTheBackup` has that history: the source gives 0, and the
 restore gives 1 on the backup's build. On the build that really ran last, the run parks or has no call. Hence the rule to restore with that build.
 
+Release 0.5.0 tried again. Where evidence exists, it is now used: a restore to an earlier time adds the builds of the cluster's newest backup, and with two builds each run can get a choice of its own.
+A build that came and went between those two backups is still missed. Reading every later manifest would find it, at a request for each; a time of the last change of builds in each manifest would be cheaper. Neither was built.
+
+After the newest backup, no node can tell these histories apart, because the restored cluster gets the same bytes and the same worker:
+
+| | After the backup, which names build A with version 1 | The restored run needs |
+|---|---|---|
+| 1 | A passes the change, and executes the new branch | 1 |
+| 2 | A rollback to build B executes the old branch | 0 |
+
+Parking both would make every restore ask for each change what it now asks once, namely which build ran last. A deploy that waits for the backup location would stop deploys during its outages, and a file has no location.
+
+The same holds for the idempotency keys of a run that a client starts again after a restore. The backup has no run `order-17`, and a client starts one:
+
+| | Before | The steps need |
+|---|---|---|
+| 1 | The source started it after the backup, and charged | The source's keys |
+| 2 | The source started it after the backup, charged, and purged it. This is a new order | Other keys |
+
+Keys from the run ID alone serve the first and break the second, which also occurs without any restore. A count of earlier runs for each ID would grow without bound, and is equal in both.
+Whether a worker of 0.1.0 began a run after the backup is likewise in no byte of the backup, so the restore asks for `--accept-new-keys`.
+
 ## Cost
 
 Three bytes in each restored run, and one more log entry for each partition when a build's first marker was 0. A commit in a cluster that is not restored pays one test of a flag.

@@ -22,7 +22,8 @@ runs get 0 now and then forever, the old branch can never be deleted. Only the l
 
 The last costs one entry before a build's first task in a partition, one for each change that the build
 turns out to have, and one after it has left. It can still give 0 after a rollout, if an earlier build
-has the change but never recorded it in that partition, and then loses a task.
+has the change but never recorded it in that partition, and then loses a task. Release 0.5.0
+[removed that guess](declared-changes.md).
 
 The first design left version 0 unrecorded, as before. That is wrong: the leader may learn later that
 the earlier build has the change, and the next task would take the other branch. So 0 is a marker, which

@@ -1,0 +1,45 @@
+# Knowing which changes a build has
+
+## Problem
+
+[Version markers](version-markers.md) gave version 0 after a lost task of any build that had not recorded the change in the run's partition. That is a guess,
+and it skips the new code: [20 of 20 new runs](bugs/trial-07-new-run-gets-version-zero.md) missed a sanctions check after an unrelated crash.
+
+## Options
+
+Only the last was built. The others were rejected by the counterexample beside them.
+
+| Option | Counterexample |
+|---|---|
+| Changes in the workflow's definition | Programs of 0.4.0 list none, and a stale list is a silent wrong answer |
+| Scan the code, and trust a call that it contains | `flag && context.getVersion(...)`, or the old and the new handler on one class path, as in `DeployTest`. The lost build began the old branch, and its successor takes the new one |
+| Scan, and park if the call exists but was not seen | Sound, but every leader change during a rollout parks the runs at rarely reached markers |
+| Log after which entries a build has started steps | A call behind a condition on the data looks like a disabled call |
+| Commit before every step | Exact, but a third log command for each event of every workflow |
+| Scan, and commit before each step only while a declared call is unseen | Chosen |
+
+The scan therefore never decides a version by itself when it finds a call. It only decides who pays for exact evidence. A needless entry costs commits, and a
+missing one gives version 0 as before, so the scan errs towards listing: a computed ID, a method reference or a handler without a class or source file declares every change.
+A workflow omits only the classes that another handler refers to and it does not. Otherwise one marker would slow all workflows of a worker for good.
+
+A commit before a step also names the changes that the execution has called. Without that, a build whose runs had all recorded their markers earlier would never stop paying.
+
+The SDK compiles for Java 21, which has no class file API. It reads the constant pool, and matches the instructions before each call.
+
+## What stays unknown
+
+A worker of 0.4.0 declares nothing. Nor does the ledger know a build that it has evicted, or one whose workers declared different calls. The leader then parks the run in place of
+version 0, so the rule holds for a worker of any release. `mailrun versions set` was considered as the way out. Its choices are cluster settings that outlive their occasion, so
+`resume --choose-version` stores the choice in the run, where it is used once.
+
+A class that only another workflow's handler refers to, and that this workflow reaches through an interface, is missed. So is Python code that is imported after the worker starts, outside the handlers' packages.
+
+## Resets
+
+A [reset](bugs/trial-09-reset-executes-both-branches.md) discards the evidence of a branch. Treating it as a lost task covers only the reset position, and not a call after a discarded wait.
+Positions are no measure either, since a step may need fewer attempts the second time. So the run stores how many outcomes were discarded up to its last effect, and the versions of the discarded markers.
+
+## Cost
+
+While a build has a declared call that a partition has not seen, each task there that begins with a step has one more commit and round trip. That was not measured.
+Other workers pay nothing. A worker scans its class path at the start even if it has an explicit build ID. A run holds a few bytes between such a commit and its step.
