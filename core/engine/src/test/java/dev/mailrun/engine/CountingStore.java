@@ -13,6 +13,7 @@ import java.util.List;
 public final class CountingStore implements KeyValueReader {
   private final SortedMapStore store = new SortedMapStore();
   public long readCount;
+  long readBytes;
   long payloadReadCount;
 
   void write(WriteBatch batch) {
@@ -45,7 +46,9 @@ public final class CountingStore implements KeyValueReader {
   public byte[] get(Table table, byte[] key) {
     readCount++;
     payloadReadCount += table == Table.PAYLOADS ? 1 : 0;
-    return store.get(table, key);
+    byte[] value = store.get(table, key);
+    readBytes += value == null ? 0 : value.length;
+    return value;
   }
 
   @Override

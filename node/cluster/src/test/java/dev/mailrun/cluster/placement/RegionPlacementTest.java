@@ -9,6 +9,7 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,22 @@ class RegionPlacementTest {
       assertThat(cluster.map.getPartitionsList())
           .allMatch(partition -> partition.getReplicaNodeIdsCount() == factor);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "With fewer than five serving nodes, a group grows by one member",
+      messagePattern = "replica counts")
+  void factorIsRaisedBesideADeadNodeWithoutFourVoters() {
+    var cluster = new ClusterModel(createNodes(List.of(2, 2, 1)), 3);
+    cluster.setDead(1, true);
+    cluster.map = cluster.map.toBuilder().setReplicationFactor(5).build();
+
+    cluster.runUntilIdle();
+
+    assertThat(cluster.map.getPartitionsList().stream().map(PartitionInfo::getReplicaNodeIdsCount))
+        .as("replica counts")
+        .doesNotContain(4);
   }
 
   @Test

@@ -11,11 +11,13 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -55,6 +57,30 @@ class StormTest {
   @ValueSource(longs = {0, 40, 1_000})
   void stormDoesNotDelayTimeoutsOfAnotherWorkflow(long spreadMillis) {
     assertWorkflowOvertakesStorm("other", spreadMillis);
+  }
+
+  /** The scans of timers share one queue with these. */
+  @Test
+  @ExpectedToFail(
+      reason = "A new leader scans all slots for each hosted workflow and each limit",
+      messagePattern = "scans of the new leader")
+  void workOfANewLeaderDoesNotGrowWithTheNumberOfWorkflows() {
+    var hello = TestWorker.createHello("other");
+    IntStream.range(0, 500).forEach(index -> hello.addWorkflows("workflow-" + index));
+    worker.openWaits(10, deadline);
+    new TestWorker(harness, hello, 100).sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 20));
+    harness.advanceMillis(1_000);
+    var scanCount = new AtomicInteger();
+    harness.scanExecutor =
+        scan -> {
+          scanCount.incrementAndGet();
+          harness.loop.execute(scan);
+        };
+
+    harness.reelect();
+    harness.advanceMillis(10_000);
+
+    assertThat(scanCount.get()).as("scans of the new leader").isLessThan(100);
   }
 
   /** With only 255 groups, the waits of this workflow share the group of the storm. */

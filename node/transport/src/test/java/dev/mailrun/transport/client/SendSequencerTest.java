@@ -17,7 +17,9 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -156,6 +158,29 @@ class SendSequencerTest {
 
     assertThat(acceptedIndexes).isEqualTo(IntStream.range(0, 2_000).boxed().toList());
     assertThat(leader.requests).hasSizeLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "A following refusal may be due only to the size of an earlier send",
+      messagePattern = "requests")
+  void batchForARunAtItsQuotaIsRefusedInFewRequests() {
+    var refusal = CommandResult.newBuilder().setCode(ResultCode.RESULT_CODE_QUOTA_EXCEEDED).build();
+    leader.responder =
+        request ->
+            Response.newBuilder()
+                .setResult(refusal)
+                .addAllFollowingResults(
+                    Collections.nCopies(request.getFollowingSendsCount(), refusal));
+
+    submitBatch(
+        IntStream.range(0, 100)
+            .mapToObj(index -> createSend("run", index, "a"))
+            .toArray(Command[]::new));
+    cluster.advanceMillis(5_000);
+
+    assertThat(results).hasSize(100).containsOnly(refusal.getCode());
+    assertThat(leader.requests.size()).as("requests").isLessThan(10);
   }
 
   @Test
