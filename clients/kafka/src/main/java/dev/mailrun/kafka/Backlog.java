@@ -3,7 +3,9 @@ package dev.mailrun.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.mailrun.kafka.RefusedOffsets.Refusal;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,12 @@ final class Backlog {
    */
   record Progress(long completedOffset, long readOffset, int recordCount, long firstTimestamp) {}
 
+  /** The contents of one commit. {@code refusals} wait for it. */
+  record Checkpoint(OffsetAndMetadata position, String refusedOffsets, List<Refusal> refusals) {}
+
+  final Lease lease = new Lease();
+
+  private final RefusedOffsets refusedOffsets = new RefusedOffsets();
   private @Nullable PendingRecord first;
   private @Nullable PendingRecord last;
   private @Nullable OffsetAndMetadata readPosition;
@@ -53,6 +61,7 @@ final class Backlog {
     } else {
       record.next.previous = record.previous;
     }
+    refusedOffsets.completeOffset(record.record.offset());
     record.previous = null;
     record.next = null;
     sizeBytes -= record.sizeBytes;
@@ -61,9 +70,51 @@ final class Backlog {
     }
   }
 
-  /** Counts memory that outlives a record, or releases it if {@code byteCount} is negative. */
-  synchronized void addBytes(long byteCount) {
-    sizeBytes += byteCount;
+  synchronized void inheritRefusedOffsets(String text) {
+    refusedOffsets.parse(text);
+  }
+
+  synchronized RefusedOffsets.@Nullable Range findRefusedRange(ConsumerRecord<?, ?> record) {
+    return refusedOffsets.findRange(record);
+  }
+
+  synchronized void addRefusal(Refusal refusal) {
+    if (lease.isUnlimited()) {
+      refusal.onCommit().run();
+    } else {
+      refusedOffsets.addRefusal(refusal);
+    }
+  }
+
+  synchronized boolean hasUncommittedRefusal() {
+    return refusedOffsets.hasUncommittedRefusal();
+  }
+
+  /**
+   * Returns null if {@link #findCompletedPosition} does. The text has at most {@code maxLength}.
+   */
+  synchronized @Nullable Checkpoint createCheckpoint(int maxLength) {
+    OffsetAndMetadata position = findCompletedPosition();
+    if (position == null) {
+      return null;
+    }
+    refusedOffsets.compactRanges(position.offset(), first, getReadPosition().offset());
+    List<Refusal> refusals = refusedOffsets.admitRefusals(position.offset(), maxLength);
+    return new Checkpoint(position, refusedOffsets.format(), refusals);
+  }
+
+  synchronized void handleCommit(Checkpoint checkpoint) {
+    refusedOffsets.takeCommitted(checkpoint.refusals()).forEach(taken -> taken.onCommit().run());
+  }
+
+  /** Lets the records of a deleted topic complete without a commit. */
+  synchronized void endCommits() {
+    lease.removeLimit();
+    refusedOffsets.takeUncommitted().forEach(taken -> taken.onCommit().run());
+  }
+
+  synchronized int getRecordCount() {
+    return recordCount;
   }
 
   synchronized OffsetAndMetadata getReadPosition() {

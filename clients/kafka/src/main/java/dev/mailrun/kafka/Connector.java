@@ -1,13 +1,11 @@
 package dev.mailrun.kafka;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.kafka.AssignedPartition.StartPosition;
 import dev.mailrun.kafka.AssignedPartition.Suspension;
 import dev.mailrun.kafka.TopicInspector.Sample;
-import dev.mailrun.protocol.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,15 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.clients.consumer.CommitFailedException;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -31,88 +27,149 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Polls the consumer, passes its records on, and commits the offsets of the completed ones. */
-final class Connector implements ConsumerRebalanceListener {
+/**
+ * Polls one consumer, and keeps the position of each assigned partition. A new connector replaces
+ * one whose Kafka clients cannot recover by themselves.
+ */
+final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(100);
 
   /** The interval at which paused partitions are checked. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
 
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
-  private static final long COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
   private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** For how long a revoked partition may complete its records, which saves duplicates. */
   private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** The parts of a connector. {@code forwarder} is confined to {@code loop}. */
+  /** One poll copies at most this fraction of the buffer, beside it. */
+  private static final int POLL_SIZE_DIVISOR = 4;
+
+  /**
+   * The parts that outlive a connector.
+   *
+   * @param clusterIdentity that of Mailrun, or empty until it has answered
+   * @param maxPendingBytes the size of the buffer, which the assigned partitions share equally
+   */
   record Components(
-      Consumer<byte[], byte[]> consumer,
-      TopicInspector inspector,
-      RecordMapper mapper,
-      Executor loop,
-      Forwarder forwarder,
-      Forwarder.DeadLetterSink deadLetters,
-      ConnectorMetrics metrics,
-      Health health) {}
+      KafkaProperties kafka,
+      List<String> topics,
+      RecordDispatcher dispatcher,
+      DeletedPartitions deletedPartitions,
+      Supplier<String> clusterIdentity,
+      Health health,
+      long maxPendingBytes) {}
 
   private final Components components;
+  private final Health health;
+  private final TopicInspector inspector;
+  private final BoundedDeserializer deserializer;
   private final Consumer<byte[], byte[]> consumer;
-  private final long maxPendingBytes;
+  private final Committer committer;
   private final Map<TopicPartition, AssignedPartition> partitions = new HashMap<>();
   private long nextCheckNanos = System.nanoTime();
-  private long nextCommitNanos = nextCheckNanos;
   private long nextSampleNanos = nextCheckNanos;
-  private boolean isCommitting;
-  private boolean hasPausedPartition;
 
-  /** The assigned partitions share {@code maxPendingBytes} equally. */
-  Connector(Components components, long maxPendingBytes) {
+  /** The total duration of the polls that returned nothing. */
+  private long idleNanos;
+
+  private long pendingBytes;
+  private boolean hasPausedPartition;
+  private boolean hasFailedSinceAssignment;
+  private @Nullable String replacementReason;
+
+  Connector(Components components, TopicInspector inspector) {
     this.components = components;
-    this.consumer = components.consumer();
-    this.maxPendingBytes = maxPendingBytes;
+    this.health = components.health();
+    this.inspector = inspector;
+    deserializer =
+        new BoundedDeserializer(
+            components.maxPendingBytes() / POLL_SIZE_DIVISOR, inspector::invalidateIdentities);
+    consumer = components.kafka().createConsumer(deserializer);
+    committer = new Committer(consumer, inspector, components.clusterIdentity(), health);
   }
 
-  /** Returns once {@code isStopped}. Closing the consumer then revokes the partitions. */
-  void forwardTopics(List<String> topics, BooleanSupplier isStopped) throws InterruptedException {
-    consumer.subscribe(topics, this);
-    while (!isStopped.getAsBoolean()) {
+  /** Returns once {@code isStopped}, or if this connector must be replaced. */
+  void forwardTopics(BooleanSupplier isStopped) throws InterruptedException {
+    consumer.subscribe(components.topics(), this);
+    while (!isStopped.getAsBoolean() && replacementReason == null) {
       try {
         waitWhileSaturated();
         checkPartitions();
-        ConsumerRecords<byte[], byte[]> records =
-            consumer.poll(hasPausedPartition ? CHECK_INTERVAL : IDLE_POLL_TIMEOUT);
-        // A position also advances without a record, over the markers and aborts of transactions.
-        for (var entry : records.nextOffsets().entrySet()) {
-          AssignedPartition partition = requireNonNull(partitions.get(entry.getKey()));
-          if (checkIdentity(partition)) {
-            addRecords(partition, records.records(partition.id), entry.getValue());
-          }
-        }
+        pollRecords();
       } catch (OffsetOutOfRangeException e) {
         handleOutOfRange(e);
       } catch (FencedInstanceIdException e) {
         throw e;
       } catch (KafkaException e) {
-        components.health().recordFailure(Health.Activity.READING, e.toString());
+        hasFailedSinceAssignment = true;
+        health.recordFailure(Health.Activity.READING, e.toString());
         Thread.sleep(FAILURE_DELAY);
       }
+      // With group.protocol=consumer, an error of the group is final, and is thrown only once.
+      if (hasFailedSinceAssignment && partitions.isEmpty()) {
+        replacementReason = "The consumer has failed, and has no partition";
+      }
+    }
+    if (replacementReason != null) {
+      LOG.warn("{}. Connecting to Kafka again", replacementReason);
+    }
+  }
+
+  private void pollRecords() throws InterruptedException {
+    deserializer.beginPoll();
+    long startNanos = System.nanoTime();
+    Duration timeout =
+        hasPausedPartition || committer.isUrgent() ? CHECK_INTERVAL : IDLE_POLL_TIMEOUT;
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+    if (records.isEmpty()) {
+      idleNanos += Math.min(System.nanoTime() - startNanos, timeout.toNanos());
+    }
+    try {
+      // A position also advances without a record, over the markers and aborts of transactions.
+      for (var entry : records.nextOffsets().entrySet()) {
+        addRecords(requireNonNull(partitions.get(entry.getKey())), records, entry.getValue());
+      }
+    } catch (KafkaException e) {
+      replacementReason = "The consumer's positions have passed records that were not forwarded";
+      throw e;
     }
   }
 
   /** The wait is limited, because commits and rebalances need polls. */
   private void waitWhileSaturated() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + IDLE_POLL_TIMEOUT.toNanos();
-    while (components.forwarder().isSaturated() && deadlineNanos - System.nanoTime() > 0) {
+    while (components.dispatcher().forwarder().isSaturated()
+        && deadlineNanos - System.nanoTime() > 0) {
       Thread.sleep(1);
     }
+  }
+
+  private void addRecords(
+      AssignedPartition partition, ConsumerRecords<byte[], byte[]> records, OffsetAndMetadata next)
+      throws InterruptedException {
+    Backlog backlog = partition.backlog;
+    // The entry of an empty response has no leader epoch, which reveals a later truncation.
+    if (partition.suspension != null
+        || next.offset() == backlog.getReadPosition().offset()
+        || !checkIdentity(partition)) {
+      return;
+    }
+    long previousBytes = backlog.getSizeBytes();
+    if (!components
+        .dispatcher()
+        .addRecords(backlog, records.records(partition.id), next, computeFreeBytes(partition))) {
+      consumer.seek(partition.id, backlog.getReadPosition());
+    }
+    pendingBytes += backlog.getSizeBytes() - previousBytes;
+    updateFullness(partition);
   }
 
   /**
@@ -122,52 +179,25 @@ final class Connector implements ConsumerRebalanceListener {
    */
   private boolean checkIdentity(AssignedPartition partition) throws InterruptedException {
     try {
-      if (components
-          .inspector()
-          .readIdentity(partition.id.topic())
-          .equals(partition.topicIdentity)) {
+      if (inspector.readIdentity(partition.id.topic()).equals(partition.topicIdentity)) {
         return true;
       }
-      suspendPartition(partition, new AssignedPartition.TopicRecreated());
+      replaceDeletedPartition(partition);
     } catch (ExecutionException e) {
-      components.health().recordFailure(Health.Activity.READING, e.toString());
+      health.recordFailure(Health.Activity.READING, e.toString());
       consumer.seek(partition.id, partition.backlog.getReadPosition());
     }
     return false;
   }
 
-  private void addRecords(
-      AssignedPartition partition,
-      List<ConsumerRecord<byte[], byte[]>> records,
-      OffsetAndMetadata next) {
-    Backlog backlog = partition.backlog;
-    List<PendingRecord> all = new ArrayList<>(records.size());
-    List<PendingRecord> sendable = new ArrayList<>(records.size());
-    List<Runnable> refusals = new ArrayList<>();
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      try {
-        Command send = components.mapper().createSend(record);
-        if (send == null) {
-          components.metrics().countRecord(ConnectorMetrics.Outcome.IGNORED);
-        } else {
-          all.add(new PendingRecord(backlog, record, send));
-          sendable.add(all.getLast());
-        }
-      } catch (IllegalArgumentException e) {
-        var pending = new PendingRecord(backlog, record, null);
-        String message = String.valueOf(e.getMessage());
-        all.add(pending);
-        refusals.add(() -> components.deadLetters().writeDeadLetter(pending, "malformed", message));
-      }
-    }
-    backlog.addRecords(all, next);
-    refusals.forEach(Runnable::run);
-    components.loop().execute(() -> components.forwarder().addRecords(backlog, sendable));
-    updateFullness(partition);
+  private long computeFreeBytes(AssignedPartition partition) {
+    long maxBytes = components.maxPendingBytes();
+    return Math.min(
+        maxBytes / partitions.size() - partition.backlog.getSizeBytes(), maxBytes - pendingBytes);
   }
 
   private void updateFullness(AssignedPartition partition) {
-    boolean isFull = partition.backlog.getSizeBytes() >= maxPendingBytes / partitions.size();
+    boolean isFull = computeFreeBytes(partition) <= 0;
     if (isFull && !partition.isFull) {
       consumer.pause(List.of(partition.id));
     } else if (!isFull && partition.isFull && partition.suspension == null) {
@@ -177,25 +207,24 @@ final class Connector implements ConsumerRebalanceListener {
     hasPausedPartition |= isFull || partition.suspension != null;
   }
 
-  private void checkPartitions() {
+  private void checkPartitions() throws InterruptedException {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextCheckNanos < 0) {
       return;
     }
     nextCheckNanos = nowNanos + CHECK_INTERVAL.toNanos();
     hasPausedPartition = false;
-    for (AssignedPartition partition : partitions.values()) {
+    pendingBytes = components.deletedPartitions().updatePendingBytes();
+    for (AssignedPartition partition : List.copyOf(partitions.values())) {
       checkSample(partition);
-      updateFullness(partition);
+      pendingBytes += partition.backlog.getSizeBytes();
     }
+    partitions.values().forEach(this::updateFullness);
     if (nowNanos - nextSampleNanos >= 0) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
       requestSamples();
     }
-    if (nowNanos - nextCommitNanos >= 0 && !isCommitting) {
-      nextCommitNanos = nowNanos + COMMIT_INTERVAL_NANOS;
-      commitOffsets();
-    }
+    committer.commitIfDue(partitions.values());
   }
 
   private void requestSamples() {
@@ -204,10 +233,18 @@ final class Connector implements ConsumerRebalanceListener {
             .filter(partition -> partition.pendingSample == null)
             .map(partition -> partition.id)
             .toList();
-    components
-        .inspector()
-        .requestSamples(ids)
+    inspector
+        .requestSamples(components.topics(), ids, health)
         .forEach((id, sample) -> requireNonNull(partitions.get(id)).pendingSample = sample);
+    Integer brokerId = inspector.findStaleBroker();
+    if (brokerId != null) {
+      requestReplacement("Broker " + brokerId + " gets no metadata from Kafka's controller");
+    }
+  }
+
+  private void requestReplacement(String reason) {
+    health.recordFailure(Health.Activity.READING, reason);
+    replacementReason = reason;
   }
 
   private void checkSample(AssignedPartition partition) {
@@ -217,46 +254,54 @@ final class Connector implements ConsumerRebalanceListener {
     }
     partition.pendingSample = null;
     if (future.isCompletedExceptionally()) {
-      components
-          .health()
-          .recordFailure(Health.Activity.SAMPLING, partition.id + ": " + future.exceptionNow());
+      health.recordFailure(Health.Activity.SAMPLING, partition.id + ": " + future.exceptionNow());
       return;
     }
     Sample sample = future.join();
     // A re-created topic that is not longer than the position yields no record to check.
     if (!partition.topicIdentity.isEmpty() && !partition.topicIdentity.equals(sample.identity())) {
-      pauseUntilSeek(partition, new AssignedPartition.TopicRecreated());
+      replaceDeletedPartition(partition);
+      return;
     }
+    partition.renewLease(sample);
     // The pending records may no longer exist anywhere else, and they precede the new position.
-    if (partition.suspension != null && partition.backlog.getSizeBytes() == 0) {
+    if (partition.suspension != null
+        && partition.backlog.getSizeBytes() == 0
+        && !components.deletedPartitions().hasRecords(partition.id)) {
       seekPartition(partition, partition.suspension, sample);
     }
-    if (partition.suspension == null) {
+    if (partition.suspension == null && inspector.areBrokersCurrent()) {
       partition.lag.addSample(sample.endOffset(), sample.timeMillis());
+    }
+    checkProgress(partition, sample);
+  }
+
+  /** Reports a partition whose records can be read, but are not. */
+  private void checkProgress(AssignedPartition partition, Sample sample) {
+    switch (partition.detectStall(sample, idleNanos)) {
+      case NONE -> {}
+      case PAUSED ->
+          health.recordFailure(
+              Health.Activity.READING,
+              partition.id + " is paused until records that wait for their targets are complete");
+      case NOT_FETCHED -> requestReplacement("The consumer gets no record of " + partition.id);
     }
   }
 
   private void seekPartition(AssignedPartition partition, Suspension suspension, Sample sample) {
     TopicPartition id = partition.id;
-    OffsetAndMetadata committed =
-        suspension instanceof AssignedPartition.Assigned
-            ? consumer.committed(Set.of(id), REQUEST_TIMEOUT).get(id)
-            : null;
-    StartPosition start = AssignedPartition.chooseStart(suspension, committed, sample);
-    partition.topicIdentity = sample.identity();
+    StartPosition start = AssignedPartition.chooseStart(suspension, sample.committed(), sample);
+    if (suspension instanceof AssignedPartition.Assigned) {
+      partition.inheritCommit(sample);
+    }
+    consumer.seek(id, start.position());
+    consumer.resume(List.of(id));
     String message = start.resetMessage();
     if (message == null) {
       partition.backlog.addRecords(List.of(), start.position());
     } else {
-      LOG.error("{}: {}", id, message);
-      components.metrics().countOffsetReset();
-      var record = new ConsumerRecord<byte[], byte[]>(id.topic(), id.partition(), -1, null, null);
-      var notice = new PendingRecord(partition.backlog, record, null);
-      partition.backlog.addRecords(List.of(notice), start.position());
-      components.deadLetters().writeDeadLetter(notice, "offset_reset", message);
+      components.dispatcher().addResetNotice(id, partition.backlog, start.position(), message);
     }
-    consumer.seek(id, start.position());
-    consumer.resume(List.of(id));
     partition.suspension = null;
     partition.isFull = false;
   }
@@ -280,96 +325,50 @@ final class Connector implements ConsumerRebalanceListener {
 
   /** Pauses {@code partition} until a later sample has arrived. */
   private void suspendPartition(AssignedPartition partition, Suspension suspension) {
-    pauseUntilSeek(partition, suspension);
+    partition.suspension = suspension;
     partition.pendingSample = null;
     nextSampleNanos = System.nanoTime();
-  }
-
-  private void pauseUntilSeek(AssignedPartition partition, Suspension suspension) {
-    partition.suspension = suspension;
     consumer.pause(List.of(partition.id));
     // Without a valid position, even a paused partition would fail every poll.
     consumer.seek(partition.id, 0);
   }
 
-  private void commitOffsets() {
-    Map<TopicPartition, OffsetAndMetadata> offsets = findNewCommits(partitions.values());
-    if (offsets.isEmpty()) {
-      return;
-    }
-    List<AssignedPartition> owners = offsets.keySet().stream().map(partitions::get).toList();
-    isCommitting = true;
-    try {
-      consumer.commitAsync(offsets, (_, failure) -> handleCommit(owners, offsets, failure));
-    } catch (KafkaException e) {
-      isCommitting = false;
-      throw e;
-    }
+  private void addPartition(TopicPartition id) {
+    var partition = new AssignedPartition(id, components.dispatcher().metrics());
+    partitions.put(id, partition);
+    suspendPartition(partition, new AssignedPartition.Assigned());
   }
 
-  private void handleCommit(
-      List<AssignedPartition> owners,
-      Map<TopicPartition, OffsetAndMetadata> offsets,
-      @Nullable Exception failure) {
-    isCommitting = false;
-    if (failure != null) {
-      reportCommitFailure(failure);
-      return;
-    }
-    for (AssignedPartition partition : owners) {
-      OffsetAndMetadata commit = requireNonNull(offsets.get(partition.id));
-      partition.lastCommit = commit;
-      components
-          .loop()
-          .execute(() -> components.forwarder().handleCommit(partition.backlog, commit.offset()));
-    }
+  private void replaceDeletedPartition(AssignedPartition partition) {
+    removeDeletedPartition(partition);
+    addPartition(partition.id);
   }
 
-  private void reportCommitFailure(Exception failure) {
-    if (!(failure instanceof RebalanceInProgressException
-        || failure instanceof CommitFailedException)) {
-      Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-      components.health().recordFailure(Health.Activity.COMMITTING, cause.toString());
-    }
-  }
-
-  private static Map<TopicPartition, OffsetAndMetadata> findNewCommits(
-      Collection<AssignedPartition> partitions) {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    for (AssignedPartition partition : partitions) {
-      OffsetAndMetadata commit = partition.findNewCommit();
-      if (commit != null) {
-        offsets.put(partition.id, commit);
-      }
-    }
-    return offsets;
+  private void removeDeletedPartition(AssignedPartition partition) {
+    partitions.remove(partition.id);
+    partition.removeGauges.run();
+    components.deletedPartitions().addPartition(partition.id, partition.backlog);
   }
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> ids) {
-    components.health().setMember(true);
-    for (TopicPartition id : ids) {
-      var partition = new AssignedPartition(id, components.metrics());
-      partitions.put(id, partition);
-      suspendPartition(partition, new AssignedPartition.Assigned());
-    }
+    health.setMember(true);
+    hasFailedSinceAssignment = false;
+    ids.forEach(this::addPartition);
     LOG.info("Forwarding {} partitions", partitions.size());
   }
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> ids) {
-    List<AssignedPartition> revoked =
-        ids.stream().map(partitions::get).filter(Objects::nonNull).toList();
     try {
+      List<AssignedPartition> revoked = separateDeletedPartitions(ids);
       long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT_NANOS;
       for (AssignedPartition partition : revoked) {
         partition.backlog.waitUntilEmpty(deadlineNanos);
       }
-      consumer.commitSync(findNewCommits(revoked), REQUEST_TIMEOUT);
+      committer.commitRevoked(revoked);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (KafkaException e) {
-      reportCommitFailure(e);
     }
     removePartitions(ids);
   }
@@ -377,18 +376,54 @@ final class Connector implements ConsumerRebalanceListener {
   @Override
   public void onPartitionsLost(Collection<TopicPartition> ids) {
     LOG.warn("The group has removed this instance, and reassigned {}", ids);
-    components.health().setMember(false);
+    health.setMember(false);
+    try {
+      var _ = separateDeletedPartitions(ids);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     removePartitions(ids);
+  }
+
+  /** The deletion of a topic revokes its partitions. Returns those of {@code ids} that exist. */
+  private List<AssignedPartition> separateDeletedPartitions(Collection<TopicPartition> ids)
+      throws InterruptedException {
+    List<AssignedPartition> revoked =
+        ids.stream().map(partitions::get).filter(Objects::nonNull).toList();
+    Map<String, String> identities =
+        inspector.readLatestIdentities(ids.stream().map(TopicPartition::topic).distinct().toList());
+    List<AssignedPartition> existing = new ArrayList<>();
+    for (AssignedPartition partition : revoked) {
+      String identity = partition.topicIdentity;
+      if (identity.isEmpty()
+          || identities.getOrDefault(partition.id.topic(), identity).equals(identity)) {
+        existing.add(partition);
+      } else {
+        removeDeletedPartition(partition);
+      }
+    }
+    return existing;
   }
 
   private void removePartitions(Collection<TopicPartition> ids) {
     for (TopicPartition id : ids) {
       AssignedPartition partition = partitions.remove(id);
       if (partition != null) {
-        partition.backlog.revoke();
         partition.removeGauges.run();
-        components.loop().execute(() -> components.forwarder().removeBacklog(partition.backlog));
+        components.dispatcher().removeBacklog(partition.backlog);
       }
     }
+  }
+
+  /** Commits, and leaves the group. */
+  @Override
+  public void close() {
+    try {
+      consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
+    } catch (KafkaException e) {
+      LOG.warn("Cannot leave the consumer group: {}", e.toString());
+    }
+    health.setMember(false);
+    removePartitions(List.copyOf(partitions.keySet()));
   }
 }

@@ -5,8 +5,8 @@ import dev.mailrun.transport.netty.NettyEventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,14 @@ final class ConnectorProcess {
     } finally {
       stopped.complete(true);
     }
-    stopRequest.join();
+    try {
+      stopRequest.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e;
+    }
   }
 
   private static String describeCauses(Throwable error) {
@@ -54,37 +61,61 @@ final class ConnectorProcess {
     return cause == null ? "" : ": " + cause.getMessage() + describeCauses(cause);
   }
 
-  /** A failure of the event loop completes {@code stopRequest} exceptionally. */
+  /**
+   * A failure of the event loop or of the first connection completes {@code stopRequest}
+   * exceptionally.
+   */
   private static void runConnector(Settings settings, CompletableFuture<Boolean> stopRequest)
       throws IOException, InterruptedException {
+    loadCompressionLibrary();
     var metrics = new ConnectorMetrics();
     var health = new Health();
     String address = settings.metricsAddress();
     try (var _ = address == null ? null : new StatusServer(address, metrics, health);
-        var loop = new NettyEventLoop("mailrun-client", stopRequest::completeExceptionally);
-        var inspector = new TopicInspector(settings.kafka())) {
-      var cluster = new RemoteCluster(loop, settings.connection());
-      inspector.checkTopics(settings.topics(), settings.deadLetterTopic());
+        var loop = new NettyEventLoop("mailrun-client", stopRequest::completeExceptionally)) {
+      var cluster = new RemoteCluster(loop, settings.connection(), health);
+      KafkaProperties kafka = settings.kafka();
+      String kafkaClusterId;
+      try (var inspector = new TopicInspector(kafka, "")) {
+        kafkaClusterId = inspector.checkTopics(settings.topics(), settings.deadLetterTopic());
+      }
+      cluster.connect(stopRequest::completeExceptionally);
       try (var deadLetters =
-              new DeadLetterWriter(
-                  settings.kafka().createProducer(), settings.deadLetterTopic(), metrics, health);
-          Consumer<byte[], byte[]> consumer =
-              settings.kafka().createConsumer(inspector::invalidateIdentities)) {
+          new DeadLetterWriter(
+              kafka.createProducer(), settings.deadLetterTopic(), metrics, health)) {
         var forwarder =
             new Forwarder(loop, cluster, deadLetters, settings.forwarding(), metrics, health);
+        var dispatcher =
+            new RecordDispatcher(settings.mapper(), loop, forwarder, deadLetters, metrics);
         var components =
             new Connector.Components(
-                consumer,
-                inspector,
-                settings.mapper(),
-                loop,
-                forwarder,
-                deadLetters,
-                metrics,
-                health);
-        new Connector(components, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
-            .forwardTopics(settings.topics(), stopRequest::isDone);
+                kafka,
+                settings.topics(),
+                dispatcher,
+                new DeletedPartitions(dispatcher),
+                cluster::getIdentity,
+                health,
+                Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+        while (!stopRequest.isDone()) {
+          try (var inspector = new TopicInspector(kafka, kafkaClusterId);
+              var connector = new Connector(components, inspector)) {
+            connector.forwardTopics(stopRequest::isDone);
+          }
+        }
       }
+    }
+  }
+
+  /** Kafka's clients would load it for the first dead letter, or the first batch that needs it. */
+  private static void loadCompressionLibrary() throws IOException {
+    try {
+      Class.forName("com.github.luben.zstd.Zstd");
+    } catch (ClassNotFoundException | LinkageError e) {
+      throw new IOException(
+          ("Cannot load the zstd library from the temporary directory %s, which must be writable and"
+                  + " not mounted noexec. Choose another with mailrun -J-Djava.io.tmpdir=DIR kafka")
+              .formatted(System.getProperty("java.io.tmpdir")),
+          e);
     }
   }
 }

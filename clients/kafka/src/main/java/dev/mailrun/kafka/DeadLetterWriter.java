@@ -112,10 +112,7 @@ final class DeadLetterWriter implements Forwarder.DeadLetterSink, AutoCloseable 
     record.headers().forEach(headers::add);
     setHeader(headers, "mailrun-reason", reason);
     setHeader(headers, "mailrun-message", message);
-    setHeader(headers, "mailrun-topic", record.topic());
-    setHeader(headers, "mailrun-partition", record.partition());
-    setHeader(headers, "mailrun-offset", record.offset());
-    setHeader(headers, "mailrun-timestamp", record.timestamp());
+    RecordOrigin.readOrigin(record).writeHeaders(headers);
     setHeader(
         headers,
         "mailrun-reference-id",
@@ -125,8 +122,8 @@ final class DeadLetterWriter implements Forwarder.DeadLetterSink, AutoCloseable 
     return deadLetter;
   }
 
-  private static void setHeader(Headers headers, String name, Object value) {
-    headers.remove(name).add(name, value.toString().getBytes(UTF_8));
+  static void setHeader(Headers headers, String name, String value) {
+    headers.remove(name).add(name, value.getBytes(UTF_8));
   }
 
   @Override

@@ -1,8 +1,12 @@
 package dev.mailrun.kafka;
 
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +14,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.kafka.ConnectorMetrics.Outcome;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HeaderMaps;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
@@ -18,12 +23,10 @@ import dev.mailrun.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * record is sent before all earlier ones of its queue are answered or ahead of it in the batch. So
  * the order also holds if two instances forward the same partition: each only extends the prefix
  * that the target has, and the rest are duplicates.
+ *
+ * <p>A target may later accept a record that it has refused. So the refusal is committed before the
+ * dead letter is written and the queue goes on, and a {@link Lease} stops the former owners.
  */
 final class Forwarder {
   /** The sends in flight, which the partitions of Mailrun share equally. */
@@ -51,6 +57,7 @@ final class Forwarder {
   private static final int MAX_READ_AHEAD_COUNT = 3 * MAX_IN_FLIGHT_COUNT;
 
   private static final long SATURATION_CHECK_NANOS = MILLISECONDS.toNanos(2);
+  private static final long LEASE_CHECK_NANOS = MILLISECONDS.toNanos(10);
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(5);
 
@@ -78,20 +85,23 @@ final class Forwarder {
    */
   record Settings(@Nullable String startWorkflow, Duration waitTimeout) {}
 
-  /** At any time, it waits for exactly one of a window, an answer, a timer and a commit. */
+  /** At any time, it waits for exactly one of a window, an answer, a timer, a lease or a commit. */
   private static final class TargetQueue {
     final SourcePartition source;
     final String runId;
     final ArrayDeque<PendingRecord> records = new ArrayDeque<>(1);
     int failureCount;
 
-    /** It is null while the queue waits for a timer or a commit. */
+    /** It is null while the queue waits for a timer, a lease or a commit. */
     @Nullable Window window;
 
     /** When the target was first found missing or full, since it last stored an event. */
     @Nullable Long waitStartNanos;
 
-    long awaitedOffset;
+    /** Whether the last attempt had no answer from a leader. */
+    boolean hasTimedOut;
+
+    int uncommittedRefusalCount;
 
     TargetQueue(SourcePartition source, String runId) {
       this.source = source;
@@ -102,17 +112,38 @@ final class Forwarder {
   private static final class SourcePartition {
     final Backlog backlog;
     final Map<String, TargetQueue> queuesByRunId = new HashMap<>();
-    final PriorityQueue<TargetQueue> awaitingCommit =
-        new PriorityQueue<>(Comparator.comparingLong(queue -> queue.awaitedOffset));
+    final List<TargetQueue> awaitingLease = new ArrayList<>();
 
     SourcePartition(Backlog backlog) {
       this.backlog = backlog;
     }
   }
 
+  /** Targets that have timed out have their own windows, so that they delay no others. */
+  private record WindowId(int partitionIndex, boolean hasTimedOut) {}
+
+  /** The room that one batch takes in its window. */
+  private static final class Reservation {
+    final long startNanos;
+    int weight;
+
+    Reservation(long startNanos, int weight) {
+      this.startNanos = startNanos;
+      this.weight = weight;
+    }
+  }
+
   /** The sends to one partition of Mailrun. One that is unavailable fills only its own window. */
   private static final class Window {
     final ArrayDeque<TargetQueue> readyQueues = new ArrayDeque<>();
+
+    /**
+     * Those of the sends to keys, oldest first. Such a send may be waiting for its holder in any
+     * other partition, so it leaves the window once it has stalled.
+     */
+    final ArrayDeque<Reservation> keyReservations = new ArrayDeque<>();
+
+    boolean isRefillScheduled;
     int inFlightCount;
 
     /** The records of the queues that are ready or have a batch in flight. */
@@ -123,6 +154,11 @@ final class Forwarder {
     Window(long nowNanos) {
       stallNanos = nowNanos;
     }
+
+    void release(Reservation reservation) {
+      inFlightCount -= reservation.weight;
+      reservation.weight = 0;
+    }
   }
 
   private final EventLoop loop;
@@ -132,7 +168,7 @@ final class Forwarder {
   private final ConnectorMetrics metrics;
   private final Health health;
   private final Map<Backlog, SourcePartition> sources = new HashMap<>();
-  private final Map<Integer, Window> windows = new HashMap<>();
+  private final Map<WindowId, Window> windows = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom();
   private volatile boolean isSaturated;
 
@@ -206,17 +242,6 @@ final class Forwarder {
     }
   }
 
-  /** Notes that the group has committed {@code offset} for the partition of {@code backlog}. */
-  void handleCommit(Backlog backlog, long offset) {
-    SourcePartition source = sources.get(backlog);
-    while (source != null
-        && !source.awaitingCommit.isEmpty()
-        && source.awaitingCommit.element().awaitedOffset <= offset) {
-      backlog.addBytes(-PendingRecord.OVERHEAD_BYTES);
-      resumeQueue(source.awaitingCommit.remove());
-    }
-  }
-
   /** Frees the records of a revoked {@code backlog}. */
   void removeBacklog(Backlog backlog) {
     sources.remove(backlog);
@@ -233,9 +258,8 @@ final class Forwarder {
       queue.source.queuesByRunId.remove(queue.runId);
       return;
     }
-    Window window =
-        windows.computeIfAbsent(
-            cluster.getPartitionIndex(queue.runId), _ -> new Window(loop.getNanoTime()));
+    var windowId = new WindowId(cluster.getPartitionIndex(queue.runId), queue.hasTimedOut);
+    Window window = windows.computeIfAbsent(windowId, _ -> new Window(loop.getNanoTime()));
     queue.window = window;
     window.recordCount += queue.records.size();
     window.readyQueues.add(queue);
@@ -244,11 +268,56 @@ final class Forwarder {
 
   private void fillWindow(Window window) {
     int maxCount = Math.max(MAX_IN_FLIGHT_COUNT / cluster.getPartitionCount(), MIN_WINDOW_COUNT);
+    long nowNanos = loop.getNanoTime();
+    ArrayDeque<Reservation> reservations = window.keyReservations;
+    while (!reservations.isEmpty()
+        && (reservations.element().weight == 0
+            || nowNanos - reservations.element().startNanos >= STALL_NANOS)) {
+      window.release(reservations.remove());
+    }
     while (!window.readyQueues.isEmpty() && window.inFlightCount < maxCount) {
       if (window.inFlightCount > 0 && cluster.isOverloaded(window.readyQueues.element().runId)) {
-        return;
+        break;
       }
-      submitBatch(window, window.readyQueues.remove());
+      TargetQueue queue = window.readyQueues.remove();
+      if (queue.source.backlog.lease.isValid(loop.getNanoTime())) {
+        submitBatch(window, queue);
+      } else {
+        leaveWindow(window, queue);
+        waitForLease(queue);
+      }
+    }
+    if (!window.readyQueues.isEmpty() && !reservations.isEmpty() && !window.isRefillScheduled) {
+      window.isRefillScheduled = true;
+      loop.schedule(
+          reservations.element().startNanos + STALL_NANOS - nowNanos,
+          () -> {
+            window.isRefillScheduled = false;
+            fillWindow(window);
+          });
+    }
+  }
+
+  private static void leaveWindow(Window window, TargetQueue queue) {
+    window.recordCount -= queue.records.size();
+    queue.window = null;
+  }
+
+  private void waitForLease(TargetQueue queue) {
+    SourcePartition source = queue.source;
+    if (source.awaitingLease.isEmpty()) {
+      loop.schedule(LEASE_CHECK_NANOS, () -> checkLease(source));
+    }
+    source.awaitingLease.add(queue);
+  }
+
+  private void checkLease(SourcePartition source) {
+    if (source.backlog.lease.isValid(loop.getNanoTime())) {
+      List<TargetQueue> queues = List.copyOf(source.awaitingLease);
+      source.awaitingLease.clear();
+      queues.forEach(this::resumeQueue);
+    } else if (!source.backlog.isRevoked()) {
+      loop.schedule(LEASE_CHECK_NANOS, () -> checkLease(source));
     }
   }
 
@@ -266,19 +335,21 @@ final class Forwarder {
         break;
       }
     }
-    int batchWeight = weight;
     long startNanos = loop.getNanoTime();
-    window.inFlightCount += batchWeight;
+    var reservation = new Reservation(startNanos, weight);
+    window.inFlightCount += weight;
+    if (sends.getFirst().getSend().hasKey()) {
+      window.keyReservations.add(reservation);
+    }
     cluster.submitSends(
         sends,
         results -> {
-          window.inFlightCount -= batchWeight;
-          window.recordCount -= queue.records.size();
-          queue.window = null;
-          if (!isRepeated(results.getFirst())) {
+          window.release(reservation);
+          leaveWindow(window, queue);
+          if (!isRepeated(results.getFirst()) && !queue.hasTimedOut) {
             window.stallNanos = startNanos + STALL_NANOS;
           }
-          handleResults(queue, results, queuedCount);
+          handleResults(queue, results, queuedCount, startNanos);
           fillWindow(window);
         });
   }
@@ -289,34 +360,66 @@ final class Forwarder {
       return send;
     }
     StartRun.Builder start = StartRun.newBuilder().setWorkflow(workflow);
-    return send.toBuilder().setSend(send.getSend().toBuilder().setStart(start)).build();
+    return HeaderMaps.addToCommand(
+        send.toBuilder().setSend(send.getSend().toBuilder().setStart(start)).build(),
+        HeaderMaps.getHeaders(send.getSend().getPayload()));
   }
 
-  /** {@code queuedCount} records were in {@code queue} when the batch was submitted. */
-  private void handleResults(TargetQueue queue, List<CommandResult> results, int queuedCount) {
+  /** {@code queuedCount} records were in {@code queue} at the attempt's {@code startNanos}. */
+  private void handleResults(
+      TargetQueue queue, List<CommandResult> results, int queuedCount, long startNanos) {
+    var records = queue.records.iterator();
+    int lastStoredIndex = -1;
+    for (int index = 0; index < results.size(); index++) {
+      records.next().isInDoubt |= results.get(index).getCode() == RESULT_CODE_UNKNOWN;
+      lastStoredIndex =
+          getOutcome(results.get(index)) == Outcome.DEAD_LETTER ? lastStoredIndex : index;
+    }
+    // Until then, a former owner could still deliver a record that this attempt finds refused.
+    boolean isExclusive = queue.source.backlog.lease.isExclusive(startNanos);
+    queue.hasTimedOut = false;
+    long delayNanos = 0;
     for (int index = 0; index < results.size(); index++) {
       CommandResult result = results.get(index);
-      if (isRepeated(result)) {
-        handleFailure(queue, result, queuedCount - index);
-        return;
+      boolean isClosed =
+          result.getCode() == RESULT_CODE_RUN_CLOSED
+              || result.getCode() == RESULT_CODE_EVENT_CLOSED;
+      // A record that precedes a stored one is never repeated, since it would be out of order.
+      if (isRepeated(result) || (isClosed && !isExclusive && index > lastStoredIndex)) {
+        delayNanos = handleFailure(queue, result, queuedCount - index, isExclusive);
+        break;
       }
       queue.failureCount = 0;
       queue.waitStartNanos = null;
-      completeRecord(queue.records.remove(), result);
+      if (isClosed) {
+        refuseFirstRecord(queue, result);
+      } else {
+        completeRecord(queue.records.remove(), result);
+      }
     }
-    resumeQueue(queue);
+    if (queue.uncommittedRefusalCount > 0) {
+      return;
+    }
+    if (delayNanos > 0) {
+      loop.schedule(delayNanos, () -> resumeQueue(queue));
+    } else {
+      resumeQueue(queue);
+    }
+  }
+
+  private static Outcome getOutcome(CommandResult result) {
+    return switch (result.getCode()) {
+      case RESULT_CODE_ACCEPTED -> Outcome.ACCEPTED;
+      case RESULT_CODE_QUEUED -> Outcome.QUEUED;
+      case RESULT_CODE_DUPLICATE -> Outcome.DUPLICATE;
+      default -> Outcome.DEAD_LETTER;
+    };
   }
 
   private void completeRecord(PendingRecord record, CommandResult result) {
-    Outcome outcome =
-        switch (result.getCode()) {
-          case RESULT_CODE_ACCEPTED -> Outcome.ACCEPTED;
-          case RESULT_CODE_QUEUED -> Outcome.QUEUED;
-          case RESULT_CODE_DUPLICATE -> Outcome.DUPLICATE;
-          default -> Outcome.DEAD_LETTER;
-        };
+    Outcome outcome = getOutcome(result);
     if (outcome == Outcome.DEAD_LETTER) {
-      deadLetters.writeDeadLetter(record, formatReason(result), result.getMessage());
+      deadLetters.writeDeadLetter(record, formatReason(result.getCode()), result.getMessage());
     } else if (outcome == Outcome.DUPLICATE && result.getConflict()) {
       deadLetters.writeDeadLetter(
           record, "conflict", "An event with this reference ID has another name or payload");
@@ -326,8 +429,11 @@ final class Forwarder {
     }
   }
 
-  private void handleFailure(TargetQueue queue, CommandResult result, int queuedCount) {
+  /** Returns the delay before the next attempt, unless it refuses records. */
+  private long handleFailure(
+      TargetQueue queue, CommandResult result, int queuedCount, boolean isExclusive) {
     ResultCode code = result.getCode();
+    queue.hasTimedOut = code == RESULT_CODE_UNAVAILABLE || code == RESULT_CODE_UNKNOWN;
     long backoffNanos =
         Math.min(MIN_BACKOFF_NANOS << Math.min(queue.failureCount++, 16), MAX_BACKOFF_NANOS);
     long delayNanos = random.nextLong(backoffNanos / 2, backoffNanos);
@@ -338,36 +444,52 @@ final class Forwarder {
         queue.waitStartNanos = nowNanos;
       }
       long remainingNanos = settings.waitTimeout().toNanos() - (nowNanos - queue.waitStartNanos);
-      if (remainingNanos <= 0) {
+      if (remainingNanos > 0) {
+        delayNanos = Math.min(delayNanos, remainingNanos);
+      } else if (isExclusive) {
         refuseRecords(queue, result, queuedCount);
-        return;
+        return 0;
       }
-      delayNanos = Math.min(delayNanos, remainingNanos);
-    } else if (code != RESULT_CODE_OVERLOADED && code != RESULT_CODE_RUN_NOT_FOUND) {
+    } else if (isRepeated(result)
+        && code != RESULT_CODE_OVERLOADED
+        && code != RESULT_CODE_RUN_NOT_FOUND) {
       health.recordFailure(
           Health.Activity.SENDING,
-          formatReason(result) + " for " + queue.runId + ". " + result.getMessage());
+          formatReason(code) + " for " + queue.runId + ". " + result.getMessage());
     }
-    metrics.countRetry(formatReason(result));
-    loop.schedule(delayNanos, () -> resumeQueue(queue));
+    metrics.countRetry(formatReason(code));
+    return delayNanos;
   }
 
   /**
-   * Dead-letters the records that were read before the refused attempt began. The target may accept
-   * later ones, which therefore wait for a commit. Otherwise the partition's next owner could
-   * deliver the refused records after them.
+   * Refuses the records that were read before the refused attempt began. One that is in doubt may
+   * be in the mailbox, so only an answer to its own attempt refuses it.
    */
   private void refuseRecords(TargetQueue queue, CommandResult result, int recordCount) {
-    for (int index = 0; index < recordCount; index++) {
-      PendingRecord record = queue.records.remove();
-      queue.awaitedOffset = record.record.offset() + 1;
-      deadLetters.writeDeadLetter(record, formatReason(result), result.getMessage());
+    refuseFirstRecord(queue, result);
+    for (int index = 1; index < recordCount && !queue.records.element().isInDoubt; index++) {
+      refuseFirstRecord(queue, result);
     }
-    queue.source.backlog.addBytes(PendingRecord.OVERHEAD_BYTES);
-    queue.source.awaitingCommit.add(queue);
   }
 
-  private static String formatReason(CommandResult result) {
-    return result.getCode().name().replace("RESULT_CODE_", "").toLowerCase(Locale.ROOT);
+  /**
+   * Writes the dead letter once the refusal is committed. The last such commit resumes the queue.
+   */
+  private void refuseFirstRecord(TargetQueue queue, CommandResult result) {
+    PendingRecord record = queue.records.remove();
+    queue.uncommittedRefusalCount++;
+    Runnable handleCommit =
+        () -> {
+          deadLetters.writeDeadLetter(record, formatReason(result.getCode()), result.getMessage());
+          if (--queue.uncommittedRefusalCount == 0) {
+            resumeQueue(queue);
+          }
+        };
+    record.backlog.addRefusal(
+        new RefusedOffsets.Refusal(record, result.getCode(), () -> loop.execute(handleCommit)));
+  }
+
+  static String formatReason(ResultCode code) {
+    return code.name().replace("RESULT_CODE_", "").toLowerCase(Locale.ROOT);
   }
 }

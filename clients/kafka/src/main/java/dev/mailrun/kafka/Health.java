@@ -6,6 +6,7 @@ import dev.mailrun.protocol.PrintableText;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ final class Health {
 
   private final Map<Activity, Failure> failures = new EnumMap<>(Activity.class);
   private boolean isMember;
+  private @Nullable String permanentFailure;
 
   synchronized void setMember(boolean isMember) {
     this.isMember = isMember;
@@ -52,8 +54,17 @@ final class Health {
     failures.put(activity, new Failure(message, nowNanos, logNanos));
   }
 
+  /** Records a failure that lasts until the process ends, and is the cause of all later ones. */
+  synchronized void recordPermanentFailure(Activity activity, String cause) {
+    permanentFailure = activity.failureText + ": " + PrintableText.escape(cause);
+    LOG.error("{}", permanentFailure);
+  }
+
   /** Returns an empty list if the connector is healthy. */
   synchronized List<String> listProblems() {
+    if (permanentFailure != null) {
+      return List.of(permanentFailure);
+    }
     long nowNanos = System.nanoTime();
     List<String> problems =
         failures.values().stream()

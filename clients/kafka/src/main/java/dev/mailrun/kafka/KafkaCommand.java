@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     abbreviateSynopsis = true,
     footer =
-        "%nA TEMPLATE is text with the placeholders {key}, {topic}, {header:NAME} and"
+        "%nA TEMPLATE is text with the placeholders {key}, {topic}, {position}, {header:NAME} and"
             + " {/JSON/POINTER}, such as 'order-{/data/id}'. See docs/guide/kafka.md.")
 public final class KafkaCommand implements Callable<Integer> {
   private static final Duration MAX_WAIT_TIMEOUT = Duration.ofDays(1);
@@ -88,7 +88,7 @@ public final class KafkaCommand implements Callable<Integer> {
   @Option(
       names = "--reference-id",
       paramLabel = "TEMPLATE",
-      description = "The event's own ID. Default: the record's position and a checksum.")
+      description = "The event's own ID, or {position} if it has none. Required.")
   private @Nullable String referenceId;
 
   @Option(
@@ -176,8 +176,13 @@ public final class KafkaCommand implements Callable<Integer> {
     if (eventType.isConstant() && !eventTypes.isEmpty()) {
       throw new IllegalArgumentException("--event-types needs a placeholder in --event-name");
     }
-    Template reference = referenceId == null ? null : parseTemplate("--reference-id", referenceId);
-    if (reference != null && reference.isConstant()) {
+    if (referenceId == null) {
+      throw new IllegalArgumentException(
+          "Set --reference-id to the event's own ID, as in '{/id}'. '{position}', the default of"
+              + " release 0.4.0, delivers an event twice if its producer writes it twice");
+    }
+    Template reference = parseTemplate("--reference-id", referenceId);
+    if (reference.isConstant()) {
       throw new IllegalArgumentException(
           "--reference-id is '%s', so a target would accept only one event".formatted(referenceId));
     }
@@ -195,7 +200,7 @@ public final class KafkaCommand implements Callable<Integer> {
   /** Refuses a placeholder without its braces, which would be taken for a constant. */
   private static Template parseTemplate(String option, String text) {
     Template template = Template.parse(option, text);
-    if (template.isConstant() && text.matches("key|topic|header:.+|/.+")) {
+    if (template.isConstant() && text.matches("key|topic|position|header:.+|/.+")) {
       throw new IllegalArgumentException(
           "%s is '%s'; a placeholder needs braces, as in '{%s}'".formatted(option, text, text));
     }

@@ -19,9 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.common.ClusterResource;
-import org.apache.kafka.common.ClusterResourceListener;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +37,9 @@ final class KafkaProperties {
           "allow.auto.create.topics", "false",
           "acks", "all");
 
+  /** A consumer finds a topic's new partitions only in new metadata, and they report no lag. */
+  private static final long MAX_METADATA_AGE_MILLIS = 5_000;
+
   /** They would change the bytes or the positions of records, or leave dead letters uncommitted. */
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
@@ -52,7 +53,7 @@ final class KafkaProperties {
   private static final Map<String, String> DEFAULT_VALUES =
       Map.of(
           "client.id", "mailrun",
-          // A poll decompresses this many records before the connector can count their bytes.
+          // The records of a poll that do not fit in the buffer are fetched again.
           "max.poll.records", "100",
           // A resumed partition waits for the broker's answer to a fetch of the idle ones.
           "fetch.max.wait.ms", "100",
@@ -70,7 +71,10 @@ final class KafkaProperties {
       readFile(file);
     }
     values.putAll(REQUIRED_VALUES);
-    values.put("group.id", group);
+    Object fileGroup = values.put("group.id", group);
+    if (fileGroup != null && !fileGroup.equals(group)) {
+      LOG.warn("{}: group.id has no effect, and the group is --group {}", file, group);
+    }
     if (bootstrapServers != null) {
       values.put("bootstrap.servers", bootstrapServers);
     } else if (!values.containsKey("bootstrap.servers")) {
@@ -93,7 +97,8 @@ final class KafkaProperties {
         throw new IllegalArgumentException(
             "%s: remove %s, which the connector does not support".formatted(file, name));
       }
-      if (!REQUIRED_VALUES.getOrDefault(name, value).equals(value)) {
+      boolean isAllAcks = name.equals("acks") && value.equals("-1");
+      if (!isAllAcks && !REQUIRED_VALUES.getOrDefault(name, value).equalsIgnoreCase(value)) {
         throw new IllegalArgumentException(
             "%s: %s is '%s', but the connector needs '%s'; remove the line"
                 .formatted(file, name, value, REQUIRED_VALUES.get(name)));
@@ -114,20 +119,24 @@ final class KafkaProperties {
     return String.valueOf(values.get("bootstrap.servers"));
   }
 
+  String getGroup() {
+    return String.valueOf(values.get("group.id"));
+  }
+
   Admin createAdmin() {
     return Admin.create(values);
   }
 
-  /** The consumer calls {@code metadataListener} before it uses new metadata for a fetch. */
-  Consumer<byte[], byte[]> createConsumer(Runnable metadataListener) {
-    final class NotifyingDeserializer extends ByteArrayDeserializer
-        implements ClusterResourceListener {
-      @Override
-      public void onUpdate(ClusterResource cluster) {
-        metadataListener.run();
-      }
-    }
-    return new KafkaConsumer<>(values, new NotifyingDeserializer(), new ByteArrayDeserializer());
+  Consumer<byte[], byte[]> createConsumer(BoundedDeserializer deserializer) {
+    Map<String, Object> consumerValues = new HashMap<>(values);
+    consumerValues.merge(
+        "metadata.max.age.ms",
+        MAX_METADATA_AGE_MILLIS,
+        (age, _) -> {
+          Object millis = ConfigDef.parseType("metadata.max.age.ms", age, ConfigDef.Type.LONG);
+          return Math.min((Long) millis, MAX_METADATA_AGE_MILLIS);
+        });
+    return new KafkaConsumer<>(consumerValues, deserializer, deserializer);
   }
 
   Producer<byte[], byte[]> createProducer() {

@@ -20,6 +20,9 @@ final class PendingRecord {
 
   final long sizeBytes;
 
+  /** Whether an attempt had an unknown outcome. The forwarder's loop owns it. */
+  boolean isInDoubt;
+
   // The links of the backlog's list, which its lock guards.
   @Nullable PendingRecord previous;
   @Nullable PendingRecord next;

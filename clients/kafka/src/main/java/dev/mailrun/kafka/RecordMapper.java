@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -42,7 +41,6 @@ final class RecordMapper {
   }
 
   /**
-   * @param referenceId null to derive it from the record's position
    * @param eventNamesByType the types to forward; if empty, every type is forwarded as its own name
    */
   record Settings(
@@ -50,7 +48,7 @@ final class RecordMapper {
       boolean sendsToKey,
       Template eventType,
       Map<String, String> eventNamesByType,
-      @Nullable Template referenceId,
+      Template referenceId,
       String contentType,
       Tombstones tombstones) {}
 
@@ -63,7 +61,6 @@ final class RecordMapper {
     String contentType = settings.contentType();
     List<JsonPointer> pointers =
         Stream.of(settings.target(), settings.eventType(), settings.referenceId())
-            .filter(Objects::nonNull)
             .flatMap(Template::getPointers)
             .toList();
     boolean isJson = JSON_TYPE.matcher(contentType).matches();
@@ -102,11 +99,8 @@ final class RecordMapper {
     if (name == null) {
       return null;
     }
-    Template referenceTemplate = settings.referenceId();
     String referenceId =
-        referenceTemplate == null
-            ? deriveReferenceId(record)
-            : Names.requireValid("The reference ID", expand(referenceTemplate, record, fields));
+        Names.requireValid("The reference ID", expand(settings.referenceId(), record, fields));
     SendEvent.Builder send =
         SendEvent.newBuilder()
             .setName(Names.requireValid("The event name", name))
@@ -126,13 +120,14 @@ final class RecordMapper {
    * offset from being taken for a duplicate.
    */
   static String deriveReferenceId(ConsumerRecord<byte[], byte[]> record) {
+    RecordOrigin origin = RecordOrigin.readOrigin(record);
     var checksum = new CRC32C();
-    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(record.timestamp()).array());
+    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(origin.timestamp()).array());
     if (record.value() != null) {
       checksum.update(record.value());
     }
     String suffix = HexFormat.of().toHexDigits((int) checksum.getValue());
-    return record.topic() + ":" + record.partition() + ":" + record.offset() + ":" + suffix;
+    return origin.topic() + ":" + origin.partition() + ":" + origin.offset() + ":" + suffix;
   }
 
   private Payload createPayload(byte @Nullable [] value) {
@@ -179,7 +174,8 @@ final class RecordMapper {
       Template.Part part, ConsumerRecord<byte[], byte[]> record, Map<JsonPointer, String> fields) {
     return switch (part) {
       case Template.Literal literal -> literal.text();
-      case Template.Topic _ -> record.topic();
+      case Template.Topic _ -> RecordOrigin.readOrigin(record).topic();
+      case Template.Position _ -> deriveReferenceId(record);
       case Template.RecordKey _ -> decodeText(record.key(), part);
       case Template.HeaderValue header -> decodeText(findHeader(record, header.name()), part);
       case Template.JsonField field -> fields.get(field.pointer());

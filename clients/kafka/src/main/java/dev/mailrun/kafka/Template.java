@@ -21,6 +21,8 @@ record Template(List<Part> parts) {
 
   record Topic() implements Part {}
 
+  record Position() implements Part {}
+
   record HeaderValue(String name) implements Part {}
 
   record JsonField(JsonPointer pointer) implements Part {}
@@ -49,6 +51,8 @@ record Template(List<Part> parts) {
       return new RecordKey();
     } else if (placeholder.equals("topic")) {
       return new Topic();
+    } else if (placeholder.equals("position")) {
+      return new Position();
     } else if (placeholder.startsWith("/")) {
       return new JsonField(JsonPointer.compile(placeholder));
     } else if (placeholder.startsWith(HEADER_PREFIX) && !placeholder.equals(HEADER_PREFIX)) {
@@ -59,7 +63,7 @@ record Template(List<Part> parts) {
 
   private static IllegalArgumentException createError(String option, String text) {
     return new IllegalArgumentException(
-        "%s is '%s'; expected text with the placeholders {key}, {topic}, {header:NAME} or {/JSON/POINTER}"
+        "%s is '%s'; expected text with the placeholders {key}, {topic}, {position}, {header:NAME} or {/JSON/POINTER}"
             .formatted(option, text));
   }
 

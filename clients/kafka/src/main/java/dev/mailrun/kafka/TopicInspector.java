@@ -1,30 +1,41 @@
 package dev.mailrun.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.FeatureMetadata;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,35 +46,50 @@ final class TopicInspector implements AutoCloseable {
   private static final int SAMPLE_TIMEOUT_MILLIS = 5_000;
 
   /**
-   * The state of a partition at or after {@code timeMillis}.
+   * The state of a partition at or after {@code timeMillis} and {@code timeNanos}.
    *
    * @param identity the IDs of the cluster and the topic, which differ for a re-created topic
+   * @param stableOffset where the first open transaction begins, or else {@code endOffset}
    * @param endOffset includes the records of open transactions
+   * @param committed the group's offset, or null if it has none
    */
-  record Sample(String identity, long startOffset, long endOffset, long timeMillis) {}
+  record Sample(
+      String identity,
+      long startOffset,
+      long stableOffset,
+      long endOffset,
+      @Nullable OffsetAndMetadata committed,
+      long timeMillis,
+      long timeNanos) {}
 
   private final Admin admin;
   private final String bootstrapServers;
   private final Map<String, String> identitiesByTopic = new HashMap<>();
   private final AtomicBoolean areIdentitiesStale = new AtomicBoolean();
-  private String clusterId = "";
+  private final BrokerMonitor brokers = new BrokerMonitor(this::requestMetadataOffset);
+  private final String group;
+  private final String clusterId;
 
-  TopicInspector(KafkaProperties properties) {
+  /** {@code clusterId} is the result of {@link #checkTopics}, and may be empty for that call. */
+  TopicInspector(KafkaProperties properties, String clusterId) {
     admin = properties.createAdmin();
     bootstrapServers = properties.getBootstrapServers();
+    group = properties.getGroup();
+    this.clusterId = clusterId;
   }
 
-  /** Connects to the cluster, and checks that the topics can serve their purposes. */
-  void checkTopics(List<String> topics, String deadLetterTopic)
+  /** Checks that the topics can serve their purposes, and returns the ID of their cluster. */
+  String checkTopics(List<String> topics, String deadLetterTopic)
       throws IOException, InterruptedException {
     try {
       var options = new DescribeClusterOptions().timeoutMs(CONNECT_TIMEOUT_MILLIS);
-      clusterId = admin.describeCluster(options).clusterId().get();
+      String id = String.valueOf(admin.describeCluster(options).clusterId().get());
       for (String topic : topics) {
         requireTopic(topic);
       }
       requireTopic(deadLetterTopic);
       requireNoCompaction(deadLetterTopic);
+      return id;
     } catch (ExecutionException e) {
       throw new IOException("Cannot use Kafka at " + bootstrapServers + ": " + e.getCause(), e);
     }
@@ -117,6 +143,21 @@ final class TopicInspector implements AutoCloseable {
     return identity;
   }
 
+  /** The identity of a deleted topic is empty, and a topic that cannot be described is omitted. */
+  Map<String, String> readLatestIdentities(List<String> topics) throws InterruptedException {
+    Map<String, String> identities = new HashMap<>();
+    for (var entry : describeTopics(topics).entrySet()) {
+      try {
+        identities.put(entry.getKey(), formatIdentity(entry.getValue().get()));
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+          identities.put(entry.getKey(), "");
+        }
+      }
+    }
+    return identities;
+  }
+
   private String formatIdentity(TopicDescription topic) {
     return clusterId + "/" + topic.topicId();
   }
@@ -126,36 +167,107 @@ final class TopicInspector implements AutoCloseable {
     return admin.describeTopics(topics, options).topicNameValues();
   }
 
-  /** Does not block. An unavailable partition fails only its own sample. */
+  /**
+   * Does not block. An unavailable partition fails only its own sample. {@code health} gets the
+   * failures of {@code topics}, since a missing one has no partition to sample.
+   */
   Map<TopicPartition, CompletableFuture<Sample>> requestSamples(
-      Collection<TopicPartition> partitions) {
+      List<String> topics, Collection<TopicPartition> partitions, Health health) {
     long timeMillis = System.currentTimeMillis();
-    var topics = describeTopics(partitions.stream().map(TopicPartition::topic).distinct().toList());
-    ListOffsetsResult starts = listOffsets(partitions, OffsetSpec.earliest());
-    ListOffsetsResult ends = listOffsets(partitions, OffsetSpec.latest());
-    return partitions.stream()
-        .collect(
-            toMap(
-                partition -> partition,
-                partition -> {
-                  var topic = toFuture(requireNonNull(topics.get(partition.topic())));
-                  var start = toFuture(starts.partitionResult(partition));
-                  var end = toFuture(ends.partitionResult(partition));
-                  return CompletableFuture.allOf(topic, start, end)
-                      .thenApply(
-                          _ ->
-                              new Sample(
-                                  formatIdentity(topic.join()),
-                                  start.join().offset(),
-                                  end.join().offset(),
-                                  timeMillis));
-                }));
+    long timeNanos = System.nanoTime();
+    Map<String, CompletableFuture<TopicDescription>> descriptions = new HashMap<>();
+    describeTopics(topics).forEach((topic, future) -> descriptions.put(topic, toFuture(future)));
+    var described =
+        CompletableFuture.allOf(descriptions.values().toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> checkDescriptions(descriptions, health))
+            .exceptionally(_ -> null);
+    if (partitions.isEmpty()) {
+      return Map.of();
+    }
+    var starts = listOffsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    var stableEnds = listOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+    var ends = listOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    var commits = requestCommits(partitions);
+    Map<TopicPartition, CompletableFuture<Sample>> samples = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      var topic = requireNonNull(descriptions.get(partition.topic()));
+      var start = toFuture(starts.partitionResult(partition));
+      var stableEnd = toFuture(stableEnds.partitionResult(partition));
+      var end = toFuture(ends.partitionResult(partition));
+      samples.put(
+          partition,
+          CompletableFuture.allOf(described, topic, start, stableEnd, end, commits)
+              .thenApply(
+                  _ ->
+                      new Sample(
+                          formatIdentity(topic.join()),
+                          start.join().offset(),
+                          stableEnd.join().offset(),
+                          end.join().offset(),
+                          getCommit(commits.join(), partition),
+                          timeMillis,
+                          timeNanos)));
+    }
+    return samples;
   }
 
-  private ListOffsetsResult listOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+  /**
+   * The admin client omits a partition that had an error, and maps one without a commit to null.
+   */
+  private static @Nullable OffsetAndMetadata getCommit(
+      Map<TopicPartition, OffsetAndMetadata> commits, TopicPartition partition) {
+    if (!commits.containsKey(partition)) {
+      throw new IllegalStateException("The group's coordinator did not return its offset");
+    }
+    return commits.get(partition);
+  }
+
+  private void checkDescriptions(
+      Map<String, CompletableFuture<TopicDescription>> descriptions, Health health) {
+    Set<Integer> replicaIds = new HashSet<>();
+    descriptions.forEach(
+        (topic, description) -> {
+          if (description.isCompletedExceptionally()) {
+            health.recordFailure(
+                Health.Activity.SAMPLING, topic + ": " + description.exceptionNow());
+          } else {
+            for (var partition : description.join().partitions()) {
+              partition.replicas().forEach(broker -> replicaIds.add(broker.id()));
+            }
+          }
+        });
+    brokers.requestOffsets(replicaIds, System.nanoTime());
+  }
+
+  /** A broker reports its offset in the metadata log as the epoch of the finalized features. */
+  private CompletableFuture<Optional<Long>> requestMetadataOffset(int brokerId) {
+    var options = new DescribeFeaturesOptions().nodeId(brokerId).timeoutMs(SAMPLE_TIMEOUT_MILLIS);
+    return toFuture(admin.describeFeatures(options).featureMetadata())
+        .thenApply(FeatureMetadata::finalizedFeaturesEpoch);
+  }
+
+  boolean areBrokersCurrent() {
+    return brokers.areBrokersCurrent();
+  }
+
+  /** Returns the ID of a broker that has been behind for longer than a sample may take, or null. */
+  @Nullable Integer findStaleBroker() {
+    return brokers.findStaleBroker(System.nanoTime() - MILLISECONDS.toNanos(SAMPLE_TIMEOUT_MILLIS));
+  }
+
+  /** The consumer's own method would adopt the leader epoch in the commit of a deleted topic. */
+  private CompletableFuture<Map<TopicPartition, OffsetAndMetadata>> requestCommits(
+      Collection<TopicPartition> partitions) {
+    var specs = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
+    var options = new ListConsumerGroupOffsetsOptions().timeoutMs(SAMPLE_TIMEOUT_MILLIS);
+    return toFuture(admin.listConsumerGroupOffsets(specs, options).partitionsToOffsetAndMetadata());
+  }
+
+  private ListOffsetsResult listOffsets(
+      Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
     return admin.listOffsets(
         partitions.stream().collect(toMap(partition -> partition, _ -> spec)),
-        new ListOffsetsOptions().timeoutMs(SAMPLE_TIMEOUT_MILLIS));
+        new ListOffsetsOptions(isolation).timeoutMs(SAMPLE_TIMEOUT_MILLIS));
   }
 
   private static <T> CompletableFuture<T> toFuture(KafkaFuture<T> future) {

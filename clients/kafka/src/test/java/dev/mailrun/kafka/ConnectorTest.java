@@ -26,6 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -131,6 +132,7 @@ class ConnectorTest {
                 "--bootstrap-servers=" + broker.address,
                 "--topics=" + topic,
                 "--group=" + topic,
+                "--reference-id={position}",
                 "--dead-letter-topic=" + deadLetterTopic,
                 "--metrics-address=" + status.address()));
     arguments.addAll(List.of(options.strip().split(" ")));
@@ -343,7 +345,7 @@ class ConnectorTest {
         "--run-id={key} --event-name={/type} --reference-id={header:mailrun-reference-id} --wait-timeout=PT0S");
     broker.waitUntilCommitted(topic);
     assertThat(client.listEvents("missing").map(EventInfo::referenceId)).containsExactly("1");
-    assertThat(readDeadLetterHeaders("mailrun-topic")).hasSize(7).doesNotContain(sourceTopic);
+    assertThat(readDeadLetterHeaders("mailrun-topic")).hasSize(7).containsOnly(sourceTopic);
   }
 
   @Test
@@ -489,7 +491,7 @@ class ConnectorTest {
               .mapToObj(index -> producer.send(new ProducerRecord<>(topic, "big-" + index, value)))
               .toList();
     }
-    Path tokenFile = Files.writeString(directory.resolve("token"), "wrong");
+    Path tokenFile = Files.copy(nodes.credentials.getTokenFile("read"), directory.resolve("token"));
     String sasl =
         writeProperties(
             """
@@ -507,7 +509,7 @@ class ConnectorTest {
                 .formatted(WITH_START, sasl, broker.saslAddress, tokenFile));
     waitUntil(
         "the health names the cause",
-        () -> connector.status().readHealth().matches("(?s)503 .*unauthenticated.*"));
+        () -> connector.status().readHealth().matches("(?s)503 .*permission_denied.*"));
     waitUntil(
         "the buffer is full and retried",
         () -> connector.status().readValues("mailrun_kafka_retries_total").sum() > 1_000);
@@ -526,6 +528,129 @@ class ConnectorTest {
     assertThat(connector.status().countRecords("accepted")).isPositive();
     assertThat(readPayloads("big-0")).containsExactly(value);
     assertThat(broker.readRecords(deadLetterTopic)).isEmpty();
+  }
+
+  @Test
+  void keepsLargeCompressedRecordsOfManyPartitionsWithinItsBuffer() throws Exception {
+    int partitionCount = 8;
+    broker.createTopic(topic, partitionCount, Map.of());
+    String value = "\"" + "x".repeat(900_000) + "\"";
+    try (var producer = broker.createProducer(Map.of("compression.type", "zstd"))) {
+      for (int index = 0; index < 400; index++) {
+        // The first partition alone exceeds the heap in one poll.
+        int partition = index < 150 ? 0 : index % partitionCount;
+        var record = new ProducerRecord<>(topic, partition, "absent-" + index, value);
+        record.headers().add("source", new byte[1]);
+        var _ = producer.send(record);
+      }
+    }
+
+    var connector =
+        startConnector(
+            List.of("-Xmx96m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+            "--run-id={key} --event-name=scan --wait-timeout=PT1H");
+    waitUntil(
+        "the health names the full buffer",
+        () -> connector.status().readHealth().matches("(?s)503 .*is paused until.*"));
+    assertThat(connector.status().readValues("mailrun_kafka_pending_bytes").sum())
+        .isBetween(20e6, 26e6);
+  }
+
+  @Test
+  void theNextOwnerSkipsADeadLetterBehindABlockedRecord() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    setMaxDeadLetterBytes(2_000);
+    String tooLarge = new SplittableRandom(1).ints(2_000).boxed().toList() + "{";
+    produce("blocked", tooLarge, "reopened", "1");
+    var connector = startConnector("--run-id={key} --event-name=scan --wait-timeout=PT0S");
+    waitUntil("the dead letter", () -> readDeadLetterHeaders("mailrun-offset").contains("1"));
+    client.start("reopened", "w", null);
+    produce("reopened", "2");
+    waitUntil("the later record", () -> !readPayloads("reopened").isEmpty());
+    assertThat(readCommittedOffset()).isZero();
+
+    connector.process().sendSignal("TERM");
+    connector.process().waitForExit();
+    setMaxDeadLetterBytes(1 << 20);
+    connector.process().restart();
+    broker.waitUntilCommitted(topic);
+    assertThat(readPayloads("reopened")).containsExactly("2");
+  }
+
+  @Test
+  void keepsTheEpochOfAnIdlePartitionAndFindsANewPartition() throws Exception {
+    broker.createTopic(topic, 2, Map.of());
+    RunningConnector connector = null;
+    try (var producer = broker.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 1, "idle", "0")).get();
+      for (int index = 0; index < 2; index++) {
+        produce("busy", "1");
+        connector = startConnector(WITH_START);
+        broker.waitUntilCommitted(topic);
+        connector.process().sendSignal("TERM");
+        connector.process().waitForExit();
+        assertThat(broker.readCommit(topic, new TopicPartition(topic, 1)).leaderEpoch())
+            .isPresent();
+      }
+    }
+
+    produce("busy", "1");
+    connector.process().restart();
+    broker.waitUntilCommitted(topic);
+    broker.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+    waitUntil("the new partition is read", () -> broker.readCommittedOffsets(topic).size() == 3);
+  }
+
+  @Test
+  void completesTheRecordsOfADeletedTopic() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    client.start("witness", "w", null);
+    produce("orphan", "1", "witness", "2");
+    var connector = startConnector("--run-id={key} --event-name=scan --wait-timeout=PT1H");
+    waitUntil("both records are read", () -> !readPayloads("witness").isEmpty());
+
+    broker.admin.deleteTopics(List.of(topic)).all().get();
+    waitUntil("the notice", () -> readDeadLetterHeaders("mailrun-reason").contains("offset_reset"));
+    waitUntil("the health fails", () -> connector.status().readHealth().startsWith("503"));
+    client.start("orphan", "w", null);
+    waitUntil("the pending record arrives", () -> readPayloads("orphan").equals(List.of("1")));
+  }
+
+  @Test
+  void sendsNothingAfterTheOffsetOfAnotherMailrunCluster() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    produce("restored", "0", "restored", "1");
+    var commit = new OffsetAndMetadata(1, new CommitMetadata("", "lost-cluster", "", "").format());
+    var partition = new TopicPartition(topic, 0);
+    broker.admin.alterConsumerGroupOffsets(topic, Map.of(partition, commit)).all().get();
+    var connector = startConnector(WITH_START);
+    waitUntil(
+        "the health names the cluster, and the record is read",
+        () ->
+            connector.status().readHealth().matches("(?s)503 .*lost-cluster.*")
+                && connector.status().readValues("mailrun_kafka_pending_bytes").sum() > 0);
+    connector.process().sendSignal("TERM");
+    connector.process().waitForExit();
+    assertThat(broker.readCommit(topic, partition)).isEqualTo(commit);
+
+    setCommittedOffset(0);
+    connector.process().restart();
+    broker.waitUntilCommitted(topic);
+    assertThat(readPayloads("restored")).containsExactly("0", "1");
+  }
+
+  @Test
+  void exitsWithAWrongTokenOrAnUnusableTemporaryDirectory() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    Path tokenFile = Files.writeString(directory.resolve("wrong-token"), "wrong");
+    TestProcess refused = startConnector(WITH_START + "--token-file=" + tokenFile).process();
+    assertThat(refused.waitForExit()).isNotZero();
+    assertThat(refused.readLog()).contains("Cannot use Mailrun at --addresses");
+
+    TestProcess withoutLibrary =
+        startConnector(List.of("-Djava.io.tmpdir=" + tokenFile), WITH_START).process();
+    assertThat(withoutLibrary.waitForExit()).isNotZero();
+    assertThat(withoutLibrary.readLog()).contains("Cannot load the zstd library");
   }
 
   @Test

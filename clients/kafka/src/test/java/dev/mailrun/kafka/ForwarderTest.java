@@ -2,6 +2,7 @@ package dev.mailrun.kafka;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
@@ -9,11 +10,13 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAUTHENTICATED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
@@ -34,6 +37,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs forwarders on virtual time against a model of the cluster. */
 class ForwarderTest {
@@ -53,11 +58,14 @@ class ForwarderTest {
   private Function<Command, ResultCode> responder = _ -> RESULT_CODE_ACCEPTED;
   private int unansweredCount;
 
-  /** The partition with the runs named "down..." never answers. */
+  /**
+   * The partition with the runs named "down..." never answers. It also has the holders of the keys
+   * named "key-down...".
+   */
   private final class ModelCluster implements Forwarder.Cluster {
     @Override
     public void submitSends(List<Command> sends, Consumer<List<CommandResult>> callback) {
-      if (getPartitionIndex(sends.getFirst().getRunId()) == 1) {
+      if (sends.getFirst().getRunId().contains("down")) {
         unansweredCount += sends.size();
       } else {
         loop.schedule(random.nextLong(20_000_000), () -> callback.accept(applySends(sends)));
@@ -116,10 +124,28 @@ class ForwarderTest {
             new Health());
     int nextOffset;
 
+    /** Creates an instance whose lease outlasts the test. */
+    Instance() {
+      this(false);
+      backlog.lease.renew(loop.getNanoTime() + DAYS.toNanos(1));
+    }
+
+    Instance(boolean hasFormerHolder) {
+      backlog.lease.recordCommit(loop.getNanoTime(), loop.getNanoTime(), hasFormerHolder);
+    }
+
+    void commitBacklog() {
+      backlog.handleCommit(backlog.createCheckpoint(4_096));
+      advanceMillis(100);
+    }
+
     void readRecords(List<String> runIds) {
       List<PendingRecord> records = new ArrayList<>();
       for (String runId : runIds) {
         var send = SendEvent.newBuilder().setReferenceId(Integer.toString(nextOffset));
+        if (runId.startsWith("key")) {
+          send.setKey(KeyAddress.getDefaultInstance());
+        }
         records.add(
             new PendingRecord(
                 backlog,
@@ -219,27 +245,93 @@ class ForwarderTest {
   }
 
   @Test
-  void laterRecordsWaitUntilTheDeadLettersOfTheirRunAreCommitted() {
+  void keysWithUnavailableHoldersDelayAnotherKeyOnlyUntilTheyStall() {
     var instance = new Instance();
-    responder = _ -> RESULT_CODE_RUN_NOT_FOUND;
-    instance.readRecords(List.of("run", "run"));
+    int recordCount = Forwarder.MAX_IN_FLIGHT_COUNT;
+    instance.readRecords(IntStream.range(0, recordCount).mapToObj(i -> "key-down-" + i).toList());
+    instance.readRecords(List.of("key-up"));
+    advanceMillis(1_100);
+
+    assertThat(mailboxes).containsOnlyKeys("key-up");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "RESULT_CODE_RUN_NOT_FOUND",
+        "RESULT_CODE_QUOTA_EXCEEDED",
+        "RESULT_CODE_RUN_CLOSED",
+        "RESULT_CODE_EVENT_CLOSED"
+      })
+  void deadLettersAndLaterRecordsWaitForOneCommitButNotForABlockedTarget(ResultCode code) {
+    var instance = new Instance();
+    responder = _ -> code;
+    instance.readRecords(List.of("down", "run", "run"));
     advanceMillis(59_000);
-    assertThat(deadLetters).isEmpty();
+    assertThat(instance.backlog.hasUncommittedRefusal()).isEqualTo(code.name().endsWith("CLOSED"));
     advanceMillis(2_000);
-    assertThat(deadLetters).hasSize(2);
-    assertThat(instance.getCompletedOffset()).isZero();
 
     responder = _ -> RESULT_CODE_ACCEPTED;
     instance.readRecords(List.of("run"));
-    deadLetters.forEach(instance.backlog::completeRecord);
-    instance.forwarder.handleCommit(instance.backlog, 1);
     advanceMillis(10_000);
+    assertThat(deadLetters).isEmpty();
     assertThat(mailboxes.get("run")).isEmpty();
 
-    instance.forwarder.handleCommit(instance.backlog, 2);
-    advanceMillis(100);
-    assertThat(mailboxes.get("run")).containsExactly(2);
-    assertThat(instance.backlog.getSizeBytes()).isZero();
+    instance.commitBacklog();
+    assertThat(deadLetters).hasSize(2);
+    assertThat(mailboxes.get("run")).containsExactly(3);
+    assertThat(instance.getCompletedOffset()).isZero();
+  }
+
+  @Test
+  void anExpelledInstanceDoesNotDeliverTheDeadLetterOfItsSuccessor() {
+    responder = _ -> RESULT_CODE_RUN_NOT_FOUND;
+    var expelled = new Instance(false);
+    expelled.readRecords(List.of("run"));
+    var successor = new Instance();
+    successor.readRecords(List.of("run"));
+    for (int second = 0; second < 70; second++) {
+      advanceMillis(1_000);
+      successor.commitBacklog();
+    }
+    responder = _ -> RESULT_CODE_ACCEPTED;
+    expelled.readRecords(List.of("other"));
+    successor.readRecords(List.of("run"));
+    advanceMillis(10_000);
+
+    assertThat(deadLetters).hasSize(1);
+    assertThat(mailboxes).containsExactly(Map.entry("run", Set.of(1)));
+  }
+
+  @Test
+  void aRefusalIsNotFinalWhileAFormerOwnerMaySend() {
+    responder = _ -> RESULT_CODE_EVENT_CLOSED;
+    var instance = new Instance(true);
+    instance.backlog.lease.renew(loop.getNanoTime() + DAYS.toNanos(1));
+    instance.readRecords(List.of("run"));
+    advanceMillis(14_000);
+    instance.commitBacklog();
+    assertThat(deadLetters).isEmpty();
+
+    advanceMillis(7_000);
+    instance.commitBacklog();
+    assertThat(deadLetters).hasSize(1);
+  }
+
+  @Test
+  void theRefusalOfOneRecordDoesNotSettleAnotherThatIsInDoubt() {
+    var instance = new Instance();
+    responder = _ -> RESULT_CODE_UNKNOWN;
+    instance.readRecords(List.of("run", "run"));
+    advanceMillis(21);
+    // The lost answers were event_closed and accepted.
+    mailboxes.put("run", new LinkedHashSet<>(List.of(1)));
+    responder = _ -> RESULT_CODE_QUOTA_EXCEEDED;
+    advanceMillis(62_000);
+    instance.commitBacklog();
+
+    assertThat(deadLetters).extracting(pending -> pending.record.offset()).containsExactly(0L);
+    assertThat(instance.backlog.getRecordCount()).isEqualTo(1);
   }
 
   @Test
@@ -252,8 +344,10 @@ class ForwarderTest {
         };
     instance.readRecords(List.of("run"));
     advanceMillis(61_000);
+    int readCount = instance.nextOffset;
+    instance.commitBacklog();
 
-    assertThat(deadLetters).hasSize(instance.nextOffset - 1);
+    assertThat(deadLetters).hasSize(readCount - 1);
   }
 
   @Test

@@ -17,6 +17,8 @@ class KafkaPropertiesTest {
     "isolation.level=read_uncommitted, needs 'read_committed'",
     "acks=1, needs 'all'",
     "transactional.id=a, remove transactional.id",
+    "acks=-1, Set --bootstrap-servers",
+    "enable.auto.commit=False, Set --bootstrap-servers",
     "acks=all, Set --bootstrap-servers"
   })
   void refusesAFileThatWouldWeakenAGuaranteeOrNamesNoBroker(

@@ -1,7 +1,9 @@
 package dev.mailrun.kafka;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.kafka.AssignedPartition.Stall;
 import dev.mailrun.kafka.TopicInspector.Sample;
 import java.util.List;
 import java.util.Optional;
@@ -16,10 +18,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where a partition starts, what it commits, and its lag. */
 class PartitionStateTest {
-  private static final Sample SAMPLE = new Sample("cluster/topic", 10, 100, 0);
+  private static final Sample SAMPLE = createSample(null, 0);
 
   private final Backlog backlog = new Backlog();
   private final LagEstimator lag = new LagEstimator(backlog);
+
+  private static Sample createSample(OffsetAndMetadata committed, long timeNanos) {
+    return new Sample("cluster/topic", 10, 100, 100, committed, 0, timeNanos);
+  }
+
+  private static AssignedPartition assignPartition(OffsetAndMetadata committed) {
+    var partition = new AssignedPartition(new TopicPartition("t", 0), new ConnectorMetrics());
+    partition.inheritCommit(createSample(committed, 0));
+    partition.backlog.addRecords(List.of(), new OffsetAndMetadata(50));
+    return partition;
+  }
 
   private PendingRecord readRecord(long offset, long timestamp) {
     var record =
@@ -41,7 +54,14 @@ class PartitionStateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"cluster/topic, 50", "'', 50", "source/other, 50", "cluster/deleted, 10"})
+  @CsvSource({
+    "cluster/topic, 50",
+    "'', 50",
+    "source/other, 50",
+    "cluster/deleted, 10",
+    "mailrun-2;cluster/topic;m;;, 50",
+    "mailrun-2;cluster/deleted;m;;, 10"
+  })
   void trustsACommittedOffsetUnlessItBelongsToADeletedTopic(String metadata, long expectedOffset) {
     var start =
         AssignedPartition.chooseStart(
@@ -49,6 +69,54 @@ class PartitionStateTest {
 
     assertThat(start.position().offset()).isEqualTo(expectedOffset);
     assertThat(start.resetMessage() == null).isEqualTo(expectedOffset == 50);
+  }
+
+  @Test
+  void reportsDeletedRecordsIfTheGroupHasNoOffset() {
+    var start = AssignedPartition.chooseStart(new AssignedPartition.Assigned(), null, SAMPLE);
+
+    assertThat(start.position().offset()).isEqualTo(10);
+    assertThat(start.resetMessage()).contains("The offsets 0 to 9 were deleted");
+  }
+
+  @Test
+  void theLeaseOfAFormerOwnerEndsBeforeTheNextOwnerIsExclusive() {
+    long startNanos = System.nanoTime();
+    AssignedPartition former = assignPartition(null);
+    assertThat(former.backlog.lease.isValid(startNanos)).isFalse();
+    AssignedPartition.Commit formerCommit = former.findNewCommit("m", false, 4_096);
+    former.handleCommit(formerCommit, startNanos);
+    // Release 0.4.0 would take this prefix for that of a deleted topic.
+    assertThat(formerCommit.offset().metadata()).doesNotStartWith("cluster/");
+    former.renewLease(createSample(formerCommit.offset(), startNanos + 1));
+
+    AssignedPartition next = assignPartition(formerCommit.offset());
+    AssignedPartition.Commit nextCommit = next.findNewCommit("m", false, 4_096);
+    next.handleCommit(nextCommit, startNanos);
+    former.renewLease(createSample(nextCommit.offset(), startNanos + 2));
+    long endNanos = startNanos + 1 + Lease.DURATION_NANOS;
+    assertThat(former.backlog.lease.isValid(endNanos - 1)).isTrue();
+    assertThat(former.backlog.lease.isValid(endNanos)).isFalse();
+    assertThat(next.backlog.lease.isExclusive(endNanos + RemoteCluster.REQUEST_TIMEOUT_NANOS - 1))
+        .isFalse();
+
+    AssignedPartition afterRelease =
+        assignPartition(former.findNewCommit("m", true, 4_096).offset());
+    afterRelease.handleCommit(afterRelease.findNewCommit("m", false, 4_096), startNanos);
+    assertThat(afterRelease.backlog.lease.isExclusive(startNanos)).isTrue();
+  }
+
+  @Test
+  void detectsAStallButNotAWaitForOtherPartitions() {
+    AssignedPartition partition = assignPartition(null);
+    long minuteNanos = SECONDS.toNanos(60);
+    Sample later = createSample(null, minuteNanos);
+    assertThat(partition.detectStall(SAMPLE, 0)).isEqualTo(Stall.NONE);
+    assertThat(partition.detectStall(later, 0)).isEqualTo(Stall.NONE);
+    assertThat(partition.detectStall(later, minuteNanos)).isEqualTo(Stall.NOT_FETCHED);
+
+    partition.isFull = true;
+    assertThat(partition.detectStall(later, minuteNanos)).isEqualTo(Stall.PAUSED);
   }
 
   @Test

@@ -22,8 +22,10 @@ import picocli.CommandLine;
 class RecordMapperTest {
   private static RecordMapper createMapper(String options) {
     var command = new KafkaCommand();
+    String required = "--topics=t --group=g --dead-letter-topic=d --reference-id={position} ";
     new CommandLine(command)
-        .parseArgs(("--topics=t --group=g --dead-letter-topic=d " + options).split(" "));
+        .setOverwrittenOptionsAllowed(true)
+        .parseArgs((required + options).split(" "));
     return command.createMapper();
   }
 
@@ -67,6 +69,31 @@ class RecordMapperTest {
     assertThat(command.getSend().getPayload().getData().toStringUtf8()).isEqualTo(value);
     assertThat(HeaderMaps.getHeaders(command.getSend().getPayload()))
         .isEqualTo(Map.of("traceparent", "00-1"));
+  }
+
+  @Test
+  void requiresTheChoiceOfAReferenceId() {
+    var command = new KafkaCommand();
+    new CommandLine(command)
+        .parseArgs(
+            "--topics=t --group=g --dead-letter-topic=d --run-id=a --event-name=b".split(" "));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(command::createMapper)
+        .withMessageContaining("Set --reference-id");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"{position}, scans:2:17:6acf3a66", "{topic}:{key}, scans:zürich"})
+  void mapsADeadLetterLikeItsRecord(String template, String expectedId) {
+    RecordMapper mapper =
+        createMapper("--run-id={topic}/{key} --event-name={topic} --reference-id=" + template);
+    var record = createRecord("1");
+    var deadLetter = new ConsumerRecord<>("dead", 0, 5, record.key(), record.value());
+    RecordOrigin.readOrigin(record).writeHeaders(deadLetter.headers());
+
+    assertThat(mapper.createSend(deadLetter)).isEqualTo(mapper.createSend(record));
+    assertThat(mapper.createSend(record).getSend().getReferenceId()).isEqualTo(expectedId);
   }
 
   /** The format must never change, or an upgrade would deliver uncommitted records twice. */

@@ -121,6 +121,14 @@ final class TestBroker implements AutoCloseable {
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
   }
 
+  OffsetAndMetadata readCommit(String group, TopicPartition partition) throws Exception {
+    return admin
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .get(partition);
+  }
+
   /** Waits until the group with the name of {@code topic} has committed all of it. */
   void waitUntilCommitted(String topic) throws Exception {
     TestProcess.waitUntil(

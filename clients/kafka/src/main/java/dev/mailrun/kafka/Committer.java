@@ -1,0 +1,161 @@
+package dev.mailrun.kafka;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mailrun.kafka.AssignedPartition.Commit;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.jspecify.annotations.Nullable;
+
+/** Commits the partitions of one consumer, with one request at a time. */
+final class Committer {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** The interval while records wait for a commit. */
+  private static final long URGENT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The default of the brokers' {@code offset.metadata.max.bytes}. */
+  private static final int MAX_METADATA_LENGTH = 4_096;
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final TopicInspector inspector;
+  private final Supplier<String> clusterIdentity;
+  private final Health health;
+  private long lastStartNanos = System.nanoTime();
+  private boolean isCommitting;
+  private boolean isUrgent;
+
+  /** {@code clusterIdentity} is empty until Mailrun has answered. */
+  Committer(
+      Consumer<byte[], byte[]> consumer,
+      TopicInspector inspector,
+      Supplier<String> clusterIdentity,
+      Health health) {
+    this.consumer = consumer;
+    this.inspector = inspector;
+    this.clusterIdentity = clusterIdentity;
+    this.health = health;
+  }
+
+  /** Returns whether records waited for a commit at the last call of {@link #commitIfDue}. */
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
+  void commitIfDue(Collection<AssignedPartition> partitions) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    isUrgent = partitions.stream().anyMatch(partition -> partition.needsCommit(startNanos));
+    if (isCommitting
+        || startNanos - lastStartNanos < (isUrgent ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS)) {
+      return;
+    }
+    lastStartNanos = startNanos;
+    Map<AssignedPartition, Commit> commits = createCommits(partitions, false);
+    if (commits.isEmpty()) {
+      return;
+    }
+    isCommitting = true;
+    try {
+      consumer.commitAsync(
+          getOffsets(commits), (_, failure) -> handleResult(commits, startNanos, failure));
+    } catch (KafkaException e) {
+      isCommitting = false;
+      throw e;
+    }
+  }
+
+  /** Makes the last commit of {@code partitions}, which read no further record. */
+  void commitRevoked(Collection<AssignedPartition> partitions) throws InterruptedException {
+    try {
+      consumer.commitSync(getOffsets(createCommits(partitions, true)), REQUEST_TIMEOUT);
+    } catch (KafkaException e) {
+      reportFailure(e);
+    }
+  }
+
+  private Map<AssignedPartition, Commit> createCommits(
+      Collection<AssignedPartition> partitions, boolean isRevoked) throws InterruptedException {
+    Map<AssignedPartition, Commit> commits = new HashMap<>();
+    String cluster = clusterIdentity.get();
+    for (AssignedPartition partition : partitions) {
+      if (!cluster.isEmpty() && checkCluster(partition, cluster)) {
+        Commit commit = partition.findNewCommit(cluster, isRevoked, MAX_METADATA_LENGTH);
+        if (commit != null) {
+          commits.put(partition, commit);
+        }
+      }
+    }
+    // A deleted topic's leader epoch would make the consumer discard the new topic's metadata.
+    for (String topic : commits.keySet().stream().map(key -> key.id.topic()).distinct().toList()) {
+      String identity = readIdentity(topic);
+      commits
+          .keySet()
+          .removeIf(key -> key.id.topic().equals(topic) && !key.topicIdentity.equals(identity));
+    }
+    return commits;
+  }
+
+  private @Nullable String readIdentity(String topic) throws InterruptedException {
+    try {
+      return inspector.readIdentity(topic);
+    } catch (ExecutionException e) {
+      reportFailure(e);
+      return null;
+    }
+  }
+
+  /** A partition without a commit gets no lease, and so sends nothing. */
+  private boolean checkCluster(AssignedPartition partition, String cluster) {
+    String committedCluster = partition.inherited.clusterIdentity();
+    if (committedCluster.isEmpty() || committedCluster.equals(cluster)) {
+      return true;
+    }
+    health.recordFailure(
+        Health.Activity.SENDING,
+        partition.id + ": " + RemoteCluster.describeReplacement(committedCluster, cluster));
+    return false;
+  }
+
+  private static Map<TopicPartition, OffsetAndMetadata> getOffsets(
+      Map<AssignedPartition, Commit> commits) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    commits.forEach((partition, commit) -> offsets.put(partition.id, commit.offset()));
+    return offsets;
+  }
+
+  private void handleResult(
+      Map<AssignedPartition, Commit> commits, long startNanos, @Nullable Exception failure) {
+    isCommitting = false;
+    if (failure == null) {
+      commits.forEach((partition, commit) -> partition.handleCommit(commit, startNanos));
+    } else {
+      reportFailure(failure);
+    }
+  }
+
+  private void reportFailure(Exception failure) {
+    if (failure instanceof OffsetMetadataTooLarge) {
+      health.recordFailure(
+          Health.Activity.COMMITTING,
+          "The brokers' offset.metadata.max.bytes must be at least " + MAX_METADATA_LENGTH);
+    } else if (!(failure instanceof RebalanceInProgressException
+        || failure instanceof CommitFailedException)) {
+      Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+      health.recordFailure(Health.Activity.COMMITTING, cause.toString());
+    }
+  }
+}
