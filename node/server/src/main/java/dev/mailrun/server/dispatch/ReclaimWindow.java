@@ -153,7 +153,7 @@ final class ReclaimWindow {
   private boolean delaysReclaims() {
     return leadership.isActive()
         && (leadership.getReplica().isIsolated()
-            || (pendingReclaimCount > 0 && leadership.hasQueuedAssignedRuns()));
+            || (leadership.hasQueuedAssignedRuns() && pendingReclaimCount > 0));
   }
 
   private void onTick(long remainingNanos, Runnable action) {

@@ -30,6 +30,7 @@ public final class IdleCheck {
           "mailrun.requests.admitted",
           "mailrun.long.polls",
           "mailrun.runs.pinned",
+          "mailrun.tasks.memory.bytes",
           "mailrun.tasks.assigned");
 
   /** The log for an absent voter follows the replicas' size, up to this multiple of its minimum. */
