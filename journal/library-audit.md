@@ -101,8 +101,7 @@ These were checked by reading the code, not by new experiments.
 
 ## Known and not changed
 
-- An admitted command keeps its whole frame on the heap, but counts only with its own size. The SDK's
-  frames hold little else; a client that pads them could exceed the 32 MiB bound while the log stalls.
-- A node remembers 1,024 workflow names until it restarts, including those of workers that have left.
+- An admitted command kept its whole frame on the heap, and a node remembered 1,024 workflow names until it restarted.
+  Both were fixed before 0.4.0; see [bugs/k47-padded-frames-and-workflow-names.md](bugs/k47-padded-frames-and-workflow-names.md).
 - A POSIX lock ends when its process closes any descriptor of the file, so nothing in a node may open
   `lock` a second time.

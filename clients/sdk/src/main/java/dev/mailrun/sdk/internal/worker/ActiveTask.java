@@ -67,6 +67,8 @@ final class ActiveTask implements TaskOwner {
 
     long getMaxResultBytes();
 
+    int getMaxConcurrentTasks();
+
     /** Returns the clock of the frames that the worker sends. */
     long getNanoTime();
 
@@ -356,7 +358,8 @@ final class ActiveTask implements TaskOwner {
   @Override
   public boolean admitStep(Step<?> step) {
     if (admittingPacer == null && refusingPacer == null) {
-      StepPacer pacer = workflow.getPacer(step, host.getMaxResultBytes());
+      StepPacer pacer =
+          workflow.getPacer(step, host.getMaxResultBytes(), host.getMaxConcurrentTasks());
       if (pacer.tryStart()) {
         admittingPacer = pacer;
       } else {

@@ -192,6 +192,10 @@ final class HandlerScheduler {
         MAX_HANDLERS_PER_FREE_HANDLER * freeCount - usedCount, MAX_HANDLERS_PER_FREE_HANDLER + 1);
   }
 
+  int getMaxRunningCount() {
+    return maxRunningCount;
+  }
+
   long getMaxBytes() {
     return maxBytes;
   }

@@ -44,13 +44,15 @@ final class HostedWorkflow {
   }
 
   /** Names beyond the limit share one pacer. Any thread may call it. */
-  StepPacer getPacer(Step<?> step, long maxBytes) {
+  StepPacer getPacer(Step<?> step, long maxBytes, int handlerCount) {
     StepPacer pacer = pacersByStepName.get(step.name());
     return pacer != null
         ? pacer
         : pacersByStepName.computeIfAbsent(
             pacersByStepName.size() < MAX_STEP_NAMES ? step.name() : "",
-            name -> new StepPacer(step, maxBytes, () -> HandlerThreadPool.isStalled(stepExecutor)));
+            name ->
+                new StepPacer(
+                    step, maxBytes, handlerCount, () -> HandlerThreadPool.isStalled(stepExecutor)));
   }
 
   /** Counts the commands of one decision. Any thread may call it. */

@@ -31,8 +31,11 @@ final class StepPacer {
   private static final long MAX_CPU_SAMPLE_NANOS =
       PERIOD_NANOS * CORE_COUNT / HandlerThreadPool.MAX_COMPUTING_JOBS;
 
-  /** The steps that start at once on a core then take half a second for one time slice each. */
-  private static final long INITIAL_CPU_NANOS = MILLISECONDS.toNanos(8);
+  /** See journal/worker-cpu.md. */
+  private static final long INITIAL_CPU_NANOS = MILLISECONDS.toNanos(25);
+
+  /** However many handlers a worker has, the assumed CPU time delays the last by at most this. */
+  private static final long MAX_RAMP_NANOS = SECONDS.toNanos(60);
 
   private static final int CPU_DECAY_DIVISOR = 32;
 
@@ -46,15 +49,21 @@ final class StepPacer {
   private final AtomicLong handlerCpuNanos = new AtomicLong();
 
   private final AtomicLong attemptCpuNanos = new AtomicLong();
+
+  /** What remains of {@link #INITIAL_CPU_NANOS} in the average. */
+  private final AtomicLong assumedCpuNanos = new AtomicLong();
+
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ResultSize resultSize = new ResultSize();
   private volatile boolean isSizeKnown;
   private long lastPacedStartNanos = Long.MIN_VALUE;
 
   /** {@code isStepPoolStalled} tells whether a step with a timeout would find no thread. */
-  StepPacer(Step<?> step, long maxBytes, BooleanSupplier isStepPoolStalled) {
+  StepPacer(Step<?> step, long maxBytes, int handlerCount, BooleanSupplier isStepPoolStalled) {
     this.maxBytes = maxBytes;
-    handlerCpuNanos.set(readCpuNanos() < 0 ? 0 : INITIAL_CPU_NANOS);
+    if (readCpuNanos() >= 0) {
+      assumedCpuNanos.set(Math.min(INITIAL_CPU_NANOS, MAX_RAMP_NANOS * CORE_COUNT / handlerCount));
+    }
     this.isExecutorStalled =
         step.options().attemptTimeout() == null ? () -> false : isStepPoolStalled;
     this.isSizeKnown =
@@ -112,10 +121,14 @@ final class StepPacer {
     runningCount.decrementAndGet();
   }
 
-  /** Returns how many tasks may wait: those that the CPU admits in half of the queue timeout. */
+  /**
+   * Returns how many tasks may wait: those that the CPU admits in half of the queue timeout. While
+   * the cores may be idle, there is no limit, so that the workflow's other tasks still arrive.
+   */
   int getMaxWaitingCount() {
     long intervalNanos = getCpuIntervalNanos();
     return intervalNanos <= getMemoryIntervalNanos()
+            || getMeasuredCpuNanos() <= assumedCpuNanos.get()
         ? Integer.MAX_VALUE
         : (int) (HandlerScheduler.QUEUE_TIMEOUT_NANOS / 2 / intervalNanos);
   }
@@ -147,6 +160,7 @@ final class StepPacer {
 
   void recordCpuNanos(long cpuNanos) {
     addSample(handlerCpuNanos, cpuNanos);
+    addSample(assumedCpuNanos, 0);
   }
 
   /** Includes an attempt that executes on another thread in the caller's measurement, if any. */
@@ -168,7 +182,11 @@ final class StepPacer {
   }
 
   private long getCpuIntervalNanos() {
-    return Math.max(handlerCpuNanos.get(), attemptCpuNanos.get()) / CORE_COUNT;
+    return (getMeasuredCpuNanos() + assumedCpuNanos.get()) / CORE_COUNT;
+  }
+
+  private long getMeasuredCpuNanos() {
+    return Math.max(handlerCpuNanos.get(), attemptCpuNanos.get());
   }
 
   private long getMemoryIntervalNanos() {

@@ -129,6 +129,11 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   @Override
+  public int getMaxConcurrentTasks() {
+    return scheduler.getMaxRunningCount();
+  }
+
+  @Override
   public long getNanoTime() {
     return loop.getNanoTime();
   }

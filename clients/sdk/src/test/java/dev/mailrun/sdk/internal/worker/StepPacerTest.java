@@ -17,7 +17,7 @@ final class StepPacerTest {
 
   @Test
   void stepsThatComputeStartNoFasterThanTheCoresFinishThem() {
-    var pacer = new StepPacer(STEP, 1 << 20, () -> false);
+    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false);
     for (int sample = 0; sample < 500; sample++) {
       pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
     }
@@ -38,14 +38,15 @@ final class StepPacerTest {
   void stepsOfUnknownCpuTimeStartGradually() {
     StepPacer pacer =
         CompletableFuture.supplyAsync(
-                () -> new StepPacer(STEP, 1 << 20, () -> false),
+                () -> new StepPacer(STEP, 1 << 20, 2_048, () -> false),
                 new HandlerThreadPool("test-handler").createQueue())
             .join();
 
     long startCount =
         IntStream.range(0, 1_000 * CORE_COUNT).filter(unused -> pacer.tryStart()).count();
 
-    assertThat(startCount).isBetween(124L * CORE_COUNT, 126L * CORE_COUNT);
+    assertThat(startCount).isBetween(39L * CORE_COUNT, 41L * CORE_COUNT);
+    assertThat(pacer.getMaxWaitingCount()).isEqualTo(Integer.MAX_VALUE);
   }
 
   @Test
@@ -54,10 +55,10 @@ final class StepPacerTest {
     var options = StepOptions.DEFAULT.withAttemptTimeout(Duration.ofSeconds(1));
     var pacer =
         new StepPacer(
-            new Step<>("quote", Integer.class, options, step -> 0), 1 << 20, isStalled::get);
+            new Step<>("quote", Integer.class, options, step -> 0), 1 << 20, 2_048, isStalled::get);
 
     assertThat(pacer.tryStartAt(0)).isFalse();
-    assertThat(new StepPacer(STEP, 1 << 20, isStalled::get).tryStart()).isTrue();
+    assertThat(new StepPacer(STEP, 1 << 20, 2_048, isStalled::get).tryStart()).isTrue();
     isStalled.set(false);
     assertThat(pacer.tryStartAt(0)).isTrue();
   }

@@ -558,7 +558,8 @@ final class ThreadedWorkerTest {
       reason = "steps whose first result has not arrived have no memory bound",
       messagePattern = "less than or equal to:\\s+2L")
   void runningStepsOfUnknownResultSizeFitInTheMemoryBudget() {
-    var pacer = new StepPacer(Step.of("export", String.class, step -> ""), 2 << 20, () -> false);
+    var pacer =
+        new StepPacer(Step.of("export", String.class, step -> ""), 2 << 20, 2_048, () -> false);
 
     long startedCount =
         IntStream.range(0, 600)
