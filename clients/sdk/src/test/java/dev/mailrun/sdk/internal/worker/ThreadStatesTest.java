@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -67,7 +68,7 @@ final class ThreadStatesTest {
 
   private static void waitUntilBlocked(Thread thread) {
     while (thread.getState() == Thread.State.RUNNABLE) {
-      Thread.yield();
+      LockSupport.parkNanos(1_000_000);
     }
   }
 }
