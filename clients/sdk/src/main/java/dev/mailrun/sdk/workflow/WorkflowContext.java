@@ -326,7 +326,10 @@ public interface WorkflowContext {
   /** Records a seed and returns a generator for it. Not for cryptographic use. */
   RandomGenerator newRandom();
 
-  /** Records a random version 4 UUID. */
+  /**
+   * Records a version 4 UUID. It derives from the run, so that a restored run draws the same one.
+   * It is therefore no secret: create a token that nobody may guess in a step.
+   */
   UUID randomUuid();
 
   /** Publishes {@code value} to readers of the run, with the next wait, step or result. */
