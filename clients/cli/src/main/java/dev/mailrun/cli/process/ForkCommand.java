@@ -68,7 +68,7 @@ public final class ForkCommand implements Callable<Integer> {
               .printf(
                   "%s is node %d of cluster %s, at %s.%n"
                       + "Timeouts are held until 'mailrun timeouts release --cluster'.%n",
-                  dataDirectory, node.getId(), fork.getClusterId(), node.getHttpAddress())
+                  dataDirectory, node.getId(), Fork.readClusterId(directory), node.getHttpAddress())
               .flush();
         });
     return ExitCode.OK;

@@ -215,7 +215,8 @@ final class CompatibilityTest {
     boolean isVerifiable = fixture.release().compareTo("0.3.0") >= 0;
     assertThat(errors.isEmpty()).isEqualTo(isVerifiable);
     assertThat(errors.contains("--accept-data-loss")).isEqualTo(!isVerifiable);
-    assertThat(readMap(nodeDirectory).getClusterId().equals("fork-drill")).isEqualTo(isVerifiable);
+    assertThat(readMap(nodeDirectory).getClusterId().startsWith("fork-drill"))
+        .isEqualTo(isVerifiable);
   }
 
   /** The map is at version 3 before its partitions are, and their deliveries record nothing. */
@@ -242,12 +243,12 @@ final class CompatibilityTest {
       assertThat(forkDirectory(nodeDirectory)).isEmpty();
     } else {
       assertThat(forkDirectory(nodeDirectory)).contains(option);
-      assertThat(readMap(nodeDirectory).getClusterId()).isNotEqualTo("fork-drill");
+      assertThat(readMap(nodeDirectory).getClusterId()).doesNotStartWith("fork-drill");
       assertThat(forkDirectory(nodeDirectory, option)).isEmpty();
     }
 
     ClusterMap map = readMap(nodeDirectory);
-    assertThat(map.getClusterId()).isEqualTo("fork-drill");
+    assertThat(map.getClusterId()).matches("fork-drill-of-[0-9a-f]{8}");
     assertThat(map.getSettings().getForkAcceptsDataLoss())
         .isEqualTo("--accept-data-loss".equals(option));
   }

@@ -1,5 +1,7 @@
 package dev.mailrun.cluster.formation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mailrun.cluster.map.MapForks;
 import dev.mailrun.cluster.map.MapForks.NodeAddresses;
 import dev.mailrun.cluster.map.SettingsEdits;
@@ -14,8 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -25,11 +30,11 @@ import java.util.stream.Collectors;
  * <p>Copies may be of different ages, so every replica becomes suspect. Senders have not reached
  * the copy since it was taken, so its timeouts are held.
  *
- * <p>Forks with one name have one cluster ID, but divergent logs. Each directory therefore gets a
- * random token, which the map records once the fork runs. Peers refuse any other token for that
- * node.
+ * <p>Forks of one cluster with one name have one cluster ID, but divergent logs. Each directory
+ * therefore gets a random token, which the map records once the fork runs. Peers refuse any other
+ * token for that node.
  *
- * @param name determines the new cluster ID
+ * @param name is part of the new cluster ID
  * @param addressesByNode the new addresses of every node, by its name or ID
  * @param acceptsDataLoss whether partitions serve although the copies have lost deliveries
  * @param isCopiedAfterUpgrade whether the operator states that every partition had reached state
@@ -42,6 +47,9 @@ public record Fork(
     boolean isCopiedAfterUpgrade) {
   /** No cluster that init has formed has such an ID. */
   private static final String CLUSTER_ID_PREFIX = "fork-";
+
+  private static final Pattern CLUSTER_ID =
+      Pattern.compile(CLUSTER_ID_PREFIX + ".+-of-([0-9a-f]{8})");
 
   /** From this state machine version, a delivery records the log position of its other side. */
   private static final int MIN_VERIFIABLE_VERSION = 3;
@@ -57,8 +65,22 @@ public record Fork(
     }
   }
 
-  public String getClusterId() {
-    return CLUSTER_ID_PREFIX + name;
+  /**
+   * Returns the ID of the fork {@code name} of the cluster {@code originalId}. Backups are stored
+   * by ID, so forks of different clusters must differ in it. A fork of a fork keeps the digest, so
+   * the directories of one cluster get one ID even if only some have been forked before.
+   */
+  static String deriveClusterId(String name, String originalId) {
+    Matcher fork = CLUSTER_ID.matcher(originalId);
+    String digest =
+        fork.matches()
+            ? fork.group(1)
+            : UUID.nameUUIDFromBytes(originalId.getBytes(UTF_8)).toString().substring(0, 8);
+    return CLUSTER_ID_PREFIX + name + "-of-" + digest;
+  }
+
+  public static String readClusterId(DataDirectory directory) {
+    return new MembershipFiles(directory).getMembership().getMap().getClusterId();
   }
 
   /**
@@ -76,7 +98,8 @@ public record Fork(
       writeMap(
           directory,
           membership,
-          MapForks.replaceIdentity(map, CLUSTER_ID_PREFIX + name, addressesByNodeId),
+          MapForks.replaceIdentity(
+              map, deriveClusterId(name, map.getClusterId()), addressesByNodeId),
           0);
     }
   }
@@ -92,11 +115,14 @@ public record Fork(
       throw new IllegalArgumentException(directory.getDisk() + " holds no member of a cluster");
     }
     Map<Integer, NodeAddresses> addressesByNodeId = resolveNodes(topology);
-    if (!map.getClusterId().equals(getClusterId())) {
+    String clusterId = deriveClusterId(name, map.getClusterId());
+    // The forks of 0.4.0 have no digest.
+    if (!map.getClusterId().equals(clusterId)
+        && !map.getClusterId().equals(CLUSTER_ID_PREFIX + name)) {
       if (!acceptsDataLoss) {
         checkVerifiable(directory, files);
       }
-      map = MapForks.replaceIdentity(map, getClusterId(), addressesByNodeId);
+      map = MapForks.replaceIdentity(map, clusterId, addressesByNodeId);
       List<Integer> liveNodeIds =
           addressesByNodeId.keySet().stream()
               .filter(nodeId -> nodeId == membership.getNodeId() || topology.isAlive(nodeId))
@@ -153,6 +179,11 @@ public record Fork(
     addressesByNode.forEach(
         (nameOrId, addresses) -> {
           NodeInfo node = topology.findNodeByNameOrId(nameOrId);
+          if (node == null
+              && topology.getMap().getClusterId().startsWith(CLUSTER_ID_PREFIX + name)) {
+            // The same command has already replaced this default name.
+            node = topology.findNodeByName(addresses.peer());
+          }
           if (node != null) {
             addressesByNodeId.put(node.getId(), addresses);
           }

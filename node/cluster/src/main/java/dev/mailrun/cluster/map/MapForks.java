@@ -27,6 +27,10 @@ public final class MapForks {
     var unreachable = new NodeAddresses(NO_ADDRESS, NO_ADDRESS, NO_ADDRESS);
     for (NodeInfo.Builder node : fork.getNodesBuilderList()) {
       NodeAddresses addresses = addressesByNodeId.getOrDefault(node.getId(), unreachable);
+      // An empty node without --name applies under its new peer address.
+      if (node.getName().equals(node.getPeerAddress()) && !addresses.equals(unreachable)) {
+        node.setName(addresses.peer());
+      }
       node.setPeerAddress(addresses.peer())
           .setClientAddress(addresses.client())
           .setHttpAddress(addresses.http())
