@@ -291,7 +291,9 @@ final class BackupRestoreTest {
   void repeatedRestoreChangesNothing() throws Exception {
     int sequence =
         target.getHttp(0).send(UNUSUAL_RUN_ID, "b", "new", "1").json().required("sequence").asInt();
-    assertThat(target.runCommand("restore", file.toString()).exitCode()).isZero();
+    TestInstallation.Result result = target.runCommand("restore", file.toString());
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.error()).as("rows would enter the logs again").doesNotContain("Loading");
     assertThat(countEvents(targetClient, UNUSUAL_RUN_ID)).isEqualTo(sequence);
   }
 

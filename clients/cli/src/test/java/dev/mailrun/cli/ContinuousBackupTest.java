@@ -62,6 +62,13 @@ final class ContinuousBackupTest {
         assertThat(restored.json().path("backupId")).isEqualTo(chosen.path("backupId"));
         assertThat(restored.json().path("runCount").asInt()).isEqualTo(RUN_COUNT + 1);
         checkRestoredRuns(target.getHttp(0));
+
+        // A repeated restore reads no chunk, so it cannot log the rows of erased runs again.
+        store.deleteObjects(
+            store.listObjects(
+                "data/" + chosen.path("clusterId").asText(), ObjectStore.MAX_BATCH_SIZE));
+        Result repeated = restoreBackup(target, arguments);
+        assertThat(repeated.exitCode()).as(repeated.toString()).isZero();
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.mailrun.replication;
 
 import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.archive.ArchiveStore;
 
 /** What a host needs from its node in order to remove erased bytes from the disk. */
 public interface ErasurePolicy {
@@ -12,9 +13,6 @@ public interface ErasurePolicy {
 
   long getWallMillis();
 
-  /**
-   * Deletes the node's own rows that may hold erased bytes, before a scrub. It runs on the store's
-   * writer.
-   */
-  void deleteLocalRows(StateStore store);
+  /** Returns a deletion of the node's own rows that may hold erased bytes, for one scrub. */
+  ArchiveStore.PagedTask createLocalDeletion(StateStore store);
 }

@@ -236,6 +236,7 @@ public final class Node {
         "mailrun.archive.damaged",
         "1 if an archive file is damaged, until the node stops for a refill",
         () -> scrubs.hasFoundDamage() ? 1 : 0);
+    backups.setDamageListener(scrubs::reportDamage);
     scrubs.scheduleStep();
   }
 
@@ -317,7 +318,8 @@ public final class Node {
 
   /** Starts this node's part in a backup. */
   public BackupSession openBackupSession(String backupId) {
-    return new BackupSession(backupId, partitions, dispatcher.listAttachedBuilds());
+    return new BackupSession(
+        backupId, partitions, dispatcher.listAttachedBuilds(), backups::reportDamage);
   }
 
   /** A node that is warming up asks for no leadership, but votes and can be elected. */

@@ -3,8 +3,9 @@ package dev.mailrun.server;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.replication.ErasurePolicy;
-import dev.mailrun.server.partition.ChangeJournal;
+import dev.mailrun.server.partition.KeyNameDeletion;
 import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.archive.ArchiveStore;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -27,7 +28,7 @@ record NodeErasurePolicy(Supplier<ClusterSettings> settings, LongSupplier wallMi
   }
 
   @Override
-  public void deleteLocalRows(StateStore store) {
-    ChangeJournal.deleteRowsWithKeyNames(store);
+  public ArchiveStore.PagedTask createLocalDeletion(StateStore store) {
+    return new KeyNameDeletion(store);
   }
 }

@@ -76,15 +76,25 @@ final class ScrubService {
             scheduleStep();
           });
     } catch (CorruptionException damage) {
+      loop.execute(() -> reportDamage(damage));
+    } catch (RuntimeException e) {
+      LOG.warn("The verification of the archive has failed, and will be repeated", e);
+      loop.execute(this::scheduleStep);
+    }
+  }
+
+  /** Accepts damage that no request has needed yet. It must be called on the loop. */
+  void reportDamage(CorruptionException damage) {
+    if (!hasFoundDamage) {
+      hasFoundDamage = true;
       LOG.error(
           "{}. Once all other replicas are fit, the node stops, and its next start refills its store",
           damage.getMessage());
-      loop.execute(() -> stopWhenRedundant(damage, 0));
+      stopWhenRedundant(damage, 0);
     }
   }
 
   private void stopWhenRedundant(CorruptionException damage, int redundantStepCount) {
-    hasFoundDamage = true;
     int count = redundancy.canSpareNode().getAsBoolean() ? redundantStepCount + 1 : 0;
     if (count > MIN_REDUNDANT_STEPS + STEPS_PER_NODE * redundancy.nodeIndex().getAsInt()) {
       onFatalError.accept(damage);

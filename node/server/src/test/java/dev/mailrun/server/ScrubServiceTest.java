@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.transport.ManualEventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,7 @@ class ScrubServiceTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<Integer> stoppedIndexes = new ArrayList<>();
   private boolean isDamaged;
+  private boolean failsToOpen;
   private boolean arePeersFit;
 
   @Test
@@ -37,6 +40,19 @@ class ScrubServiceTest {
     assertThat(stoppedIndexes).containsExactly(0, 1);
   }
 
+  @Test
+  void verificationContinuesAfterAFailureThatIsNoDamage() {
+    ScrubService service = startService(0);
+    arePeersFit = true;
+    failsToOpen = true;
+    loop.advance(SECONDS.toNanos(60));
+    failsToOpen = false;
+    loop.advance(SECONDS.toNanos(2));
+
+    assertThat(service.getVerifiedBytes()).isPositive();
+    assertThat(stoppedIndexes).isEmpty();
+  }
+
   private ScrubService startService(int nodeIndex) {
     var service =
         new ScrubService(
@@ -55,6 +71,9 @@ class ScrubServiceTest {
   }
 
   private long verifyBlocks(int maxBytes) {
+    if (failsToOpen) {
+      throw new UncheckedIOException(new IOException("Too many open files"));
+    }
     if (isDamaged) {
       throw new CorruptionException("archive/1.runs is damaged at offset 0");
     }

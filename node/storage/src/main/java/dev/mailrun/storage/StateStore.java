@@ -4,6 +4,7 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.disk.CorruptionException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,5 +79,13 @@ public interface StateStore extends KeyValueReader, AutoCloseable {
 
     @Override
     void close();
+  }
+
+  /**
+   * Returns damage that the store's own maintenance has found, or null. Reads and writes that do
+   * not need the damaged data go on. It does not block.
+   */
+  default @Nullable CorruptionException findDamage() {
+    return null;
   }
 }

@@ -53,6 +53,11 @@ class ScenarioTest {
   }
 
   @Test
+  void backupsSurviveDamageAndFailuresOfTheirLocation() {
+    runSeeds(_ -> Scenario.BACKED_UP_LOCATION_FAULTS, 6);
+  }
+
+  @Test
   void coordinatorWithAStaleListingStartsNoExport() {
     assertThatNoException()
         .isThrownBy(() -> Simulation.run(Scenario.BACKED_UP_HANDOVERS, 316, null));

@@ -99,6 +99,7 @@ enum Scenario {
   BACKED_UP_STALE_LISTING(
       BackupHandoverScenario::runWithStaleListing, BackupHandoverScenario::drawShape),
   BACKED_UP_SLOW_DISKS(BackupHandoverScenario::runWithSlowDisks, BackupHandoverScenario::drawShape),
+  BACKED_UP_LOCATION_FAULTS(BackupLocationScenario::run, BackupHandoverScenario::drawShape),
   BACKED_UP_GAPS(ContinuousBackupScenario.wrapDataLoss(RandomScenarios::runMixed)),
   BACKED_UP_RECOVERY(
       ContinuousBackupScenario.wrapDataLoss(LostMajorityScenario::run), ClusterShape::drawMedium),

@@ -97,10 +97,7 @@ final class BackupFile {
     }
 
     void writeChunk(byte[] chunk) throws IOException {
-      long recordCount =
-          BackupChunk.parseFrom(chunk).getRowsList().stream()
-              .filter(row -> row.getItemKind() == 0)
-              .count();
+      long recordCount = RunRowReader.countRuns(BackupChunk.parseFrom(chunk).getRowsList());
       synchronized (this) {
         writeEntry("chunks/" + chunkCount++, chunk);
         digest.update(chunk);

@@ -86,11 +86,12 @@ public final class RestoreCommand extends ClientCommand {
     }
     var loader = new StoredBackupLoader(client, time, sourceClusterId, verifyOnly);
     JsonNode manifest = loader.getManifest();
-    if (!verifyOnly) {
-      prepareCluster(client, manifest, selectBackupSettings(manifest));
+    if (verifyOnly) {
+      loader.loadRanges(true, this::printNotice);
+    } else if (prepareCluster(client, manifest, selectBackupSettings(manifest))) {
       printLoadNotice("backup " + manifest.path("backupId").asText());
+      loader.loadRanges(false, this::printNotice);
     }
-    loader.loadRanges(verifyOnly, this::printNotice);
     if (!verifyOnly) {
       changePartitions(client, manifest, "finish");
     }
@@ -105,18 +106,24 @@ public final class RestoreCommand extends ClientCommand {
     }
     JsonNode backupSettings = selectBackupSettings(manifest);
     checkKeysAreRepeatable(manifest, source);
-    prepareCluster(client, manifest, backupSettings);
-    printLoadNotice(manifest.path("runCount") + " runs");
-    try (var reader = new BackupFile.Reader(source)) {
-      ParallelCalls.runForEach(
-          Collections.nCopies(CONCURRENT_UPLOADS, reader),
-          shared -> uploadChunks(client, manifest, shared));
+    if (prepareCluster(client, manifest, backupSettings)) {
+      printLoadNotice(manifest.path("runCount") + " runs");
+      try (var reader = new BackupFile.Reader(source)) {
+        ParallelCalls.runForEach(
+            Collections.nCopies(CONCURRENT_UPLOADS, reader),
+            shared -> uploadChunks(client, manifest, shared));
+      }
     }
     changePartitions(client, manifest, "finish");
     return manifest;
   }
 
-  private static void prepareCluster(ApiClient client, JsonNode manifest, JsonNode backupSettings)
+  /**
+   * Returns whether rows remain to be loaded. No partition finishes before all have their rows, and
+   * a repeated row would be logged although its run may have been erased since.
+   */
+  private static boolean prepareCluster(
+      ApiClient client, JsonNode manifest, JsonNode backupSettings)
       throws IOException, InterruptedException {
     JsonNode cluster = callWithRetry(client, ApiRequest.of("GET", "v1", "cluster"));
     if (!cluster.has("settings")
@@ -126,9 +133,11 @@ public final class RestoreCommand extends ClientCommand {
           "The cluster cannot hold the timeouts and versions of restored runs until every node is upgraded");
     }
     // The settings are merged before any partition finishes, and are the operator's afterwards.
-    if (!beginRestore(client, manifest)) {
-      mergeSettings(client, cluster.path("settings"), backupSettings);
+    if (beginRestore(client, manifest)) {
+      return false;
     }
+    mergeSettings(client, cluster.path("settings"), backupSettings);
+    return true;
   }
 
   private void printLoadNotice(String subject) {

@@ -43,9 +43,7 @@ final class StoredBackupLoader {
             .valueStream()
             .toList();
     String clusterId =
-        sourceClusterId != null
-            ? sourceClusterId
-            : selectCluster(backups, cluster.path("clusterId").asText(), isVerifyOnly);
+        sourceClusterId != null ? sourceClusterId : selectCluster(backups, cluster, isVerifyOnly);
     String backupId =
         backups.stream()
             .filter(backup -> backup.path("clusterId").asText().equals(clusterId))
@@ -111,7 +109,9 @@ final class StoredBackupLoader {
     }
   }
 
-  private static String selectCluster(List<JsonNode> backups, String ownId, boolean isVerifyOnly) {
+  private static String selectCluster(
+      List<JsonNode> backups, JsonNode cluster, boolean isVerifyOnly) {
+    String ownId = cluster.path("clusterId").asText();
     List<String> clusterIds =
         backups.stream().map(backup -> backup.path("clusterId").asText()).distinct().toList();
     if (isVerifyOnly && clusterIds.contains(ownId)) {
@@ -123,6 +123,12 @@ final class StoredBackupLoader {
           "not_found",
           "The backup-location has no complete backup"
               + (isVerifyOnly ? "" : " of another cluster"));
+    }
+    if (isVerifyOnly && !cluster.path("awaitingRestore").asBoolean()) {
+      throw new ApiException(
+          "not_found",
+          "The backup-location has no complete backup of this cluster, %s. To verify one of %s, add --source-cluster"
+              .formatted(ownId, String.join(" or ", otherIds)));
     }
     if (otherIds.size() > 1) {
       throw new ApiException(

@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.protobuf.ByteString;
+import dev.mailrun.engine.format.KeyRecord;
+import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.RunRow;
 import java.io.IOException;
@@ -122,9 +126,21 @@ final class BackupFileTest {
     return chunks;
   }
 
+  private static RunRow.Builder createRow(String runId, RunRecord.Builder record) {
+    return RunRow.newBuilder()
+        .setRunId(runId)
+        .setValue(
+            ByteString.copyFrom(
+                RecordCodec.encodeRecord(record.setFormatVersion(RecordCodec.INITIAL_FORMAT))));
+  }
+
   private static byte[] createChunk(String runId) {
     return BackupChunk.newBuilder()
-        .addRows(RunRow.newBuilder().setRunId(runId))
+        .addRows(createRow(runId, RunRecord.newBuilder()))
+        .addRows(
+            createRow(
+                "key-of-" + runId,
+                RunRecord.newBuilder().setKeyRecord(KeyRecord.getDefaultInstance())))
         .addRows(RunRow.newBuilder().setRunId(runId).setItemKind(1))
         .build()
         .toByteArray();

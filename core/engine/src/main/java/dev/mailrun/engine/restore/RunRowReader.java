@@ -3,6 +3,7 @@ package dev.mailrun.engine.restore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.mailrun.engine.item.RecordCodec;
 import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.store.ArchiveRows;
@@ -98,5 +99,13 @@ public final class RunRowReader {
       cursor.close();
       return null;
     }
+  }
+
+  /** Returns the number of runs whose record is among {@code rows}. A key is not a run. */
+  public static long countRuns(List<RunRow> rows) {
+    return rows.stream()
+        .filter(row -> row.getItemKind() == 0)
+        .filter(row -> !RecordCodec.decodeRecord(row.getValue().toByteArray()).hasKeyRecord())
+        .count();
   }
 }

@@ -126,8 +126,7 @@ public final class DiskScrubber {
         context.environment.executors().storeWriter(),
         () -> {
           deleteCopies.run();
-          policy.deleteLocalRows(store);
-          return store.tryBeginScrub();
+          return store.tryBeginScrub(policy.createLocalDeletion(store));
         },
         hasBegun -> {
           if (hasBegun) {

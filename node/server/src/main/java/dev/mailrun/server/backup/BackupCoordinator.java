@@ -9,12 +9,15 @@ import dev.mailrun.protocol.SourceBuilds;
 import dev.mailrun.server.backup.format.BackupMessage;
 import dev.mailrun.server.backup.format.BackupStatus;
 import dev.mailrun.server.backup.format.ExportPlan;
+import dev.mailrun.server.backup.format.Layer;
 import dev.mailrun.server.backup.format.Manifest;
 import dev.mailrun.server.backup.format.PartitionCut;
 import dev.mailrun.server.backup.format.StepReply;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -32,19 +35,20 @@ final class BackupCoordinator {
   private static final long FIRST_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** The ID of the next backup, and the manifest that it continues, which may be empty. */
-  private record Head(String nextId, String name, Manifest manifest, List<BackupName> names) {}
+  private record Head(String nextId, String name, Manifest manifest, ManifestListing listing) {}
 
   private final BackupEnvironment environment;
   private final BackupRepository repository;
+  private final ChainVerifier verifier;
   private final RandomGenerator random;
   private final BiConsumer<Integer, BackupMessage> sender;
   private final BackupStatus.Builder status = BackupStatus.newBuilder();
   private @Nullable CutAttempt attempt;
   private @Nullable ExportCollector collector;
   private @Nullable String abandonedId;
-  private String pruningFailure = "";
+  private String maintenanceFailure = "";
   private boolean isBusy;
-  private boolean isPruning;
+  private boolean isMaintaining;
   private long dueNanos;
   private long retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
 
@@ -54,6 +58,7 @@ final class BackupCoordinator {
       BiConsumer<Integer, BackupMessage> sender) {
     this.environment = environment;
     this.repository = environment.repository();
+    this.verifier = new ChainVerifier(repository, environment.settings().limits());
     this.random = random;
     this.sender = sender;
     dueNanos = environment.loop().getNanoTime();
@@ -80,14 +85,15 @@ final class BackupCoordinator {
     String obsoleteId = abandonedId;
     abandonedId = null;
     environment.execute(
-        () -> prepareAttempt(map.getClusterId(), token, obsoleteId),
+        () -> prepareAttempt(map, token, obsoleteId),
         head -> startAttempt(map, head),
         failure -> fail(map, BackupEnvironment.describeFailure(failure)));
   }
 
   /** It ends with a write, so that a repository that refuses those blocks no delivery. */
-  private Head prepareAttempt(String clusterId, long token, @Nullable String obsoleteId)
+  private Head prepareAttempt(ClusterMap map, long token, @Nullable String obsoleteId)
       throws IOException {
+    String clusterId = map.getClusterId();
     if (obsoleteId != null) {
       try {
         repository.deleteAttempt(clusterId, obsoleteId);
@@ -95,34 +101,42 @@ final class BackupCoordinator {
         LOG.debug("The objects of attempt {} remain until they are pruned", obsoleteId, e);
       }
     }
-    List<BackupName> names = repository.listManifests(clusterId);
+    ManifestListing listing = repository.readListing(clusterId);
+    List<BackupName> names = listing.getNames();
     long sequence = names.isEmpty() ? 1 : names.getLast().getSequence() + 1;
-    var head =
-        new Head(BackupName.createId(sequence, token), "", Manifest.getDefaultInstance(), names);
-    if (!names.isEmpty() && hasAllAncestors(names)) {
-      BackupName last = names.getLast();
-      try {
-        head = new Head(head.nextId(), last.toObjectName(), repository.readManifest(last), names);
-      } catch (DamagedBackupException e) {
-        LOG.warn("{}, so the next backup copies everything", e.getMessage());
-      }
-    }
-    repository.writeMarker(clusterId, head.nextId());
-    return head;
+    String nextId = BackupName.createId(sequence, token);
+    Manifest parent = findParent(listing, map);
+    repository.writeMarker(clusterId, nextId);
+    return parent == null
+        ? new Head(nextId, "", Manifest.getDefaultInstance(), listing)
+        : new Head(nextId, names.getLast().toObjectName(), parent, listing);
   }
 
-  private static boolean hasAllAncestors(List<BackupName> names) {
-    BackupName last = names.getLast();
-    return names.stream()
-            .mapToLong(BackupName::getSequence)
-            .filter(sequence -> sequence >= last.firstSequence())
-            .distinct()
-            .count()
-        > last.getSequence() - last.firstSequence();
+  /**
+   * Returns the newest manifest, or null if the next backup cannot continue from it. It throws if
+   * the manifests are those of another cluster.
+   */
+  private @Nullable Manifest findParent(ManifestListing listing, ClusterMap map)
+      throws IOException {
+    if (listing.getNames().isEmpty()) {
+      return null;
+    }
+    BackupName newest = listing.getNames().getLast();
+    try {
+      Manifest manifest = repository.readManifest(newest);
+      ForkTokens.checkOwner(manifest, map);
+      return listing.hasIntactChain(newest) ? manifest : null;
+    } catch (DamagedBackupException e) {
+      LOG.warn("{}, so the next backup copies everything", e.getMessage());
+      repository.recordDamage(map.getClusterId(), newest.getSequence(), e);
+      return null;
+    }
   }
 
   private void startAttempt(ClusterMap map, Head head) {
-    head.names().forEach(this::recordBackup);
+    // The known status may be that of another location, or precede the discovery of damage.
+    status.clearRestorableTime();
+    head.listing().listRestorable().forEach(this::recordBackup);
     collector = null;
     attempt =
         new CutAttempt(
@@ -132,7 +146,7 @@ final class BackupCoordinator {
                 .setExportId(head.nextId())
                 .setParentName(head.name())
                 .setCopiesOnlyMissingBases(
-                    !head.name().isEmpty() && !head.names().getLast().isComplete())
+                    !head.name().isEmpty() && !head.listing().getNames().getLast().isComplete())
                 .build(),
             map.getNodesList().stream().map(NodeInfo::getId).toList(),
             cut -> collectExports(map, head, cut),
@@ -155,10 +169,42 @@ final class BackupCoordinator {
                 abandonedId = exports.haveAllFailed() ? cut.plan().getExportId() : null;
                 fail(map, exports.failure());
               } else {
-                publishBackup(map, head, cut.plan(), exports);
+                environment.execute(
+                    () -> dropAbsentExports(map.getClusterId(), cut.plan(), exports),
+                    present -> publishBackup(map, head, cut.plan(), present),
+                    failure -> fail(map, BackupEnvironment.describeFailure(failure)));
               }
             });
     collector.start();
+  }
+
+  /**
+   * Returns {@code exports} without the partitions whose chunks this location lacks. A node offers
+   * its last export until a manifest has that sequence number, even if it wrote the chunks to
+   * another location, or they have been deleted. So the rest is published even if it is empty.
+   */
+  private ExportCollector.Result dropAbsentExports(
+      String clusterId, ExportPlan plan, ExportCollector.Result exports) throws IOException {
+    Set<String> listed = repository.listChunks(clusterId, plan.getExportId());
+    List<PartitionCut> present = new ArrayList<>();
+    String failure = exports.failure();
+    for (PartitionCut cut : exports.partitions()) {
+      try {
+        for (Layer layer : cut.getLayersList()) {
+          for (String chunk :
+              BackupRepository.listChunkNames(
+                  clusterId, plan.getExportId(), cut.getFirstSlot(), layer)) {
+            if (!listed.contains(chunk)) {
+              repository.verifyObject(chunk);
+            }
+          }
+        }
+        present.add(cut);
+      } catch (DamagedBackupException e) {
+        failure = e.getMessage() + " in the backup-location of the coordinating node";
+      }
+    }
+    return new ExportCollector.Result(present, failure, exports.haveAllFailed());
   }
 
   private void recordBackup(BackupName name) {
@@ -203,6 +249,7 @@ final class BackupCoordinator {
             .setBuilds(SourceBuilds.newBuilder().addAllBuilds(plan.getBuildsList()))
             .addAllPartitions(partitions)
             .setExportId(plan.getExportId())
+            .putAllForkTokens(ForkTokens.mergeTokens(head.manifest(), map))
             .build();
     // A write that fails may have had its effect, so the attempt's objects must then stay.
     environment.execute(
@@ -231,11 +278,11 @@ final class BackupCoordinator {
             if (!name.isComplete() || !plan.getExportId().equals(head.nextId())) {
               dueNanos = environment.loop().getNanoTime();
             }
-            endAttempt(map, pruningFailure);
+            endAttempt(map, maintenanceFailure);
+            maintainLocation(map, /* verifiesChain= */ true);
           } else {
             fail(map, exports.failure());
           }
-          pruneBackups(name);
         },
         failure -> fail(map, BackupEnvironment.describeFailure(failure)));
   }
@@ -245,26 +292,38 @@ final class BackupCoordinator {
         .anyMatch(other -> other.getSequence() >= name.getSequence());
   }
 
-  private void pruneBackups(BackupName newest) {
-    if (isPruning) {
+  private void maintainLocation(ClusterMap map, boolean verifiesChain) {
+    if (isMaintaining) {
       return;
     }
-    isPruning = true;
+    isMaintaining = true;
     environment.execute(
         () -> {
+          ManifestListing listing = repository.readListing(map.getClusterId());
+          Manifest newest = findParent(listing, map);
           repository.pruneBackups(
-              newest.clusterId(),
+              map.getClusterId(),
               environment.settings().retention(),
               environment.settings().interval());
+          if (verifiesChain && newest != null) {
+            verifier.verifyNextPart(listing.getNames().getLast(), newest);
+          }
           return "";
         },
-        this::endPruning,
-        failure -> endPruning("Pruning: " + BackupEnvironment.describeFailure(failure)));
+        this::endMaintenance,
+        failure -> {
+          String cause = BackupEnvironment.describeFailure(failure);
+          if (failure instanceof DamagedBackupException) {
+            LOG.error(
+                "{}. The backups that need it are lost, and the next one copies everything", cause);
+          }
+          endMaintenance("Pruning or verification: " + cause);
+        });
   }
 
-  private void endPruning(String failure) {
-    isPruning = false;
-    pruningFailure = failure;
+  private void endMaintenance(String failure) {
+    isMaintaining = false;
+    maintenanceFailure = failure;
   }
 
   private void fail(ClusterMap map, String failure) {
@@ -273,6 +332,8 @@ final class BackupCoordinator {
             + Math.min(retryDelayNanos, environment.settings().interval().toNanos());
     retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
     endAttempt(map, failure);
+    // A location that is full accepts no backup until it has been pruned.
+    maintainLocation(map, /* verifiesChain= */ false);
   }
 
   private void endAttempt(ClusterMap map, String failure) {

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What continuous backups and restores need on one node.
@@ -19,12 +21,17 @@ public record BackupEnvironment(
    */
   public static final int THREAD_COUNT = NodeExport.MAX_UPLOADS + 4 + 2 * RestoreService.MAX_JOBS;
 
+  private static final Logger LOG = LoggerFactory.getLogger(BackupEnvironment.class);
+
   /** A blocking operation on the repository. */
   interface Call<T> {
     T run() throws IOException;
   }
 
-  /** Runs {@code call} on the executor, and then one of the callbacks on the loop. */
+  /**
+   * Runs {@code call} on the executor, and then one of the callbacks on the loop. No exception of
+   * {@code call} stops the node.
+   */
   <T> void execute(Call<T> call, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
     executor.execute(
         () -> {
@@ -33,6 +40,9 @@ public record BackupEnvironment(
             loop.execute(() -> onSuccess.accept(result));
           } catch (IOException e) {
             loop.execute(() -> onFailure.accept(e));
+          } catch (RuntimeException | StackOverflowError e) {
+            LOG.warn("A task of a backup or a restore has failed", e);
+            loop.execute(() -> onFailure.accept(new IOException(e.toString(), e)));
           }
         });
   }

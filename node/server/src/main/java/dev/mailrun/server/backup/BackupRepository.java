@@ -1,6 +1,8 @@
 package dev.mailrun.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,20 +11,21 @@ import dev.mailrun.protocol.ByteStrings;
 import dev.mailrun.replication.checkpoint.RowCodec;
 import dev.mailrun.replication.proto.EncodedRows;
 import dev.mailrun.replication.proto.SyncMark;
+import dev.mailrun.server.backup.format.Layer;
 import dev.mailrun.server.backup.format.Manifest;
 import dev.mailrun.server.objectstore.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -47,28 +50,31 @@ public final class BackupRepository {
 
   /** Returns the backups that can be restored, by cluster and from the oldest to the newest. */
   public List<BackupName> listRestorable() throws IOException {
-    Map<String, Long> firstSequencesByCluster = new HashMap<>();
-    List<BackupName> restorable = new ArrayList<>();
-    for (BackupName name : listNames(BackupName.DIRECTORY)) {
-      long firstSequence =
-          firstSequencesByCluster.computeIfAbsent(name.clusterId(), _ -> name.getSequence());
-      if (name.isComplete() && name.firstSequence() >= firstSequence) {
-        restorable.add(name);
-      }
-    }
-    return restorable;
+    return store.listObjects(BackupName.DIRECTORY, Integer.MAX_VALUE).stream()
+        .collect(
+            groupingBy(name -> name.substring(0, name.lastIndexOf('/')), TreeMap::new, toList()))
+        .values()
+        .stream()
+        .flatMap(names -> new ManifestListing(names).listRestorable().stream())
+        .toList();
+  }
+
+  ManifestListing readListing(String clusterId) throws IOException {
+    return new ManifestListing(
+        store.listObjects(BackupName.DIRECTORY + "/" + clusterId, Integer.MAX_VALUE));
   }
 
   /** Returns the names of a cluster's manifests, from the oldest to the newest. */
   List<BackupName> listManifests(String clusterId) throws IOException {
-    return listNames(BackupName.DIRECTORY + "/" + clusterId);
+    return readListing(clusterId).getNames();
   }
 
-  private List<BackupName> listNames(String directory) throws IOException {
-    return store.listObjects(directory, Integer.MAX_VALUE).stream()
-        .map(BackupName::parse)
-        .filter(Objects::nonNull)
-        .toList();
+  /** Ends the listing and the continuation of the backups that need backup {@code sequence}. */
+  void recordDamage(String clusterId, long sequence, DamagedBackupException damage)
+      throws IOException {
+    writeObject(
+        ManifestListing.getDamageName(clusterId, sequence),
+        ByteBuffer.wrap(damage.toString().getBytes(UTF_8)));
   }
 
   void writeManifest(BackupName name, Manifest manifest) throws IOException {
@@ -113,6 +119,19 @@ public final class BackupRepository {
         EncodedRows.newBuilder()
             .setData(UnsafeByteOperations.unsafeWrap(readObject(name)))
             .build());
+  }
+
+  /** A network file system may omit a recent chunk, which {@link #verifyObject} then finds. */
+  Set<String> listChunks(String clusterId, String exportId) throws IOException {
+    return new HashSet<>(
+        store.listObjects(getDataDirectory(clusterId, exportId), Integer.MAX_VALUE));
+  }
+
+  static List<String> listChunkNames(
+      String clusterId, String exportId, int partitionSlot, Layer layer) {
+    return IntStream.range(layer.getFirstChunk(), layer.getEndChunk())
+        .mapToObj(index -> getChunkName(clusterId, exportId, partitionSlot, index))
+        .toList();
   }
 
   static String getChunkName(String clusterId, String backupId, int partitionSlot, int index) {
@@ -170,7 +189,7 @@ public final class BackupRepository {
   }
 
   /**
-   * Deletes what neither the newest manifest, the newest complete one, a hold nor those within
+   * Deletes what neither the newest manifest, the newest restorable one, a hold nor those within
    * {@code retention} need. A later backup needs nothing older than its parent does, so backups may
    * be written meanwhile. Manifests go first and in order, so a listed backup has all its objects.
    *
@@ -178,9 +197,10 @@ public final class BackupRepository {
    * So neither wrong clocks, their correction nor an outage expires a backup or keeps it for long.
    */
   void pruneBackups(String clusterId, Duration retention, Duration interval) throws IOException {
-    List<BackupName> names = listManifests(clusterId);
+    ManifestListing listing = readListing(clusterId);
+    List<BackupName> names = listing.getNames();
     long firstNeeded = Long.MAX_VALUE;
-    boolean hasComplete = false;
+    boolean hasRestorable = false;
     if (names.isEmpty()) {
       return;
     }
@@ -190,10 +210,10 @@ public final class BackupRepository {
     for (BackupName name : names.reversed()) {
       ageMillis += Math.clamp(successorTime - name.windowEnd(), 0, 2 * interval.toMillis());
       successorTime = name.windowEnd();
-      if (ageMillis <= retention.toMillis() || (name.isComplete() && !hasComplete)) {
+      if (ageMillis <= retention.toMillis() || (name.isComplete() && !hasRestorable)) {
         firstNeeded = Math.min(firstNeeded, name.firstSequence());
       }
-      hasComplete |= name.isComplete();
+      hasRestorable |= listing.isRestorable(name);
       if (ageMillis <= HOLD_DURATION.toMillis()) {
         firstRecentSequence = name.getSequence();
       }
@@ -202,6 +222,11 @@ public final class BackupRepository {
     for (BackupName name : names) {
       if (name.getSequence() < firstNeeded) {
         store.deleteObjects(List.of(name.toObjectName()));
+      }
+    }
+    for (long sequence : listing.getDamagedSequences()) {
+      if (sequence < firstNeeded) {
+        store.deleteObjects(List.of(ManifestListing.getDamageName(clusterId, sequence)));
       }
     }
     String firstKeptName = getDataDirectory(clusterId, BackupName.createId(firstNeeded, 0));
@@ -241,7 +266,12 @@ public final class BackupRepository {
     store.putObject(name, object);
   }
 
-  private byte[] readObject(String name) throws IOException {
+  /** Throws a {@link DamagedBackupException} if the object is missing or fails its checksum. */
+  void verifyObject(String name) throws IOException {
+    var unused = readVerifiedBytes(name);
+  }
+
+  private byte[] readVerifiedBytes(String name) throws IOException {
     byte[] object = store.getObject(name);
     if (object == null) {
       throw new DamagedBackupException(name, "is missing");
@@ -250,6 +280,11 @@ public final class BackupRepository {
         || ByteBuffer.wrap(object).getInt(1) != computeChecksum(name, object)) {
       throw new DamagedBackupException(name, "is corrupt: it does not match its checksum");
     }
+    return object;
+  }
+
+  private byte[] readObject(String name) throws IOException {
+    byte[] object = readVerifiedBytes(name);
     if (object[0] != FORMAT) {
       throw new DamagedBackupException(name, "has format " + object[0] + "; expected " + FORMAT);
     }

@@ -2,16 +2,20 @@ package dev.mailrun.server.backup;
 
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.replication.host.DiskVerifier;
 import dev.mailrun.server.backup.format.BackupMessage;
 import dev.mailrun.server.backup.format.BackupStatus;
+import dev.mailrun.server.backup.format.Step;
 import dev.mailrun.server.backup.format.StepReply;
+import dev.mailrun.server.backup.format.StepRequest;
 import dev.mailrun.server.environment.NodeEnvironment;
 import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.server.objectstore.ObjectStore;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.partition.Partitions;
+import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.peer.PeerChannel;
@@ -22,6 +26,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The continuous backups of one node, confined to its loop. The leader of slot 0 coordinates them.
@@ -34,11 +40,14 @@ public final class BackupService {
   private static final int FULL_DISK_JOURNAL_INTERVALS = 5;
   private static final int TRIM_BATCH_SIZE = 2_000;
   private static final int POLLS_PER_INTERVAL = 60;
+  private static final String NO_LOCATION = "It has no backup-location";
+  private static final Logger LOG = LoggerFactory.getLogger(BackupService.class);
 
   /**
    * What this node knows about the backups.
    *
-   * @param ageMillis that of the newest restorable backup. Without one, the uptime of this node
+   * @param ageMillis that of the newest restorable backup. Without one, the time since this node
+   *     last learned of one, or its uptime
    * @param isBehind whether that exceeds two intervals
    */
   public record Health(BackupStatus status, long ageMillis, boolean isBehind) {}
@@ -56,7 +65,12 @@ public final class BackupService {
   private final ClusterClient client;
   private final Function<String, BackupSession> sessionFactory;
   private final Supplier<@Nullable DiskVerifier> diskVerifier;
-  private final long startNanos;
+  private Consumer<CorruptionException> damageListener = _ -> {};
+
+  /** When this node learned of the newest restorable backup, or else when it started. */
+  private long restorableNanos;
+
+  private long probeNanos;
   private BackupSettings settings = BackupSettings.DEFAULT;
   private @Nullable Roles roles;
   private BackupStatus status = BackupStatus.getDefaultInstance();
@@ -77,7 +91,17 @@ public final class BackupService {
     this.partitions = partitions;
     this.client = client;
     this.sessionFactory = sessionFactory;
-    startNanos = loop.getNanoTime();
+    restorableNanos = loop.getNanoTime();
+    probeNanos = restorableNanos;
+  }
+
+  /** {@code listener} gets the damage that backups find in the node's own store, on the loop. */
+  public void setDamageListener(Consumer<CorruptionException> listener) {
+    damageListener = listener;
+  }
+
+  public void reportDamage(CorruptionException damage) {
+    damageListener.accept(damage);
   }
 
   /** Must follow the start of the node. {@code executor} is as in {@link BackupEnvironment}. */
@@ -158,9 +182,11 @@ public final class BackupService {
   }
 
   private long getAgeMillis() {
+    // After a correction of cluster time, the window of the newest backup may be in the future.
+    long knownMillis = Duration.ofNanos(loop.getNanoTime() - restorableNanos).toMillis();
     return status.getRestorableTime() == 0
-        ? Duration.ofNanos(loop.getNanoTime() - startNanos).toMillis()
-        : Math.max(0, getTime() - status.getRestorableTime());
+        ? knownMillis
+        : Math.max(knownMillis, getTime() - status.getRestorableTime());
   }
 
   private long getTime() {
@@ -175,8 +201,26 @@ public final class BackupService {
     ClusterMap map = member.getMap();
     if (map != null && findObstacle(map) == null && partitions.isServingAsLeader(0)) {
       roles.coordinator().poll(map, status);
+    } else if (map != null
+        && findObstacle(map) == null
+        && isBehind()
+        && loop.getNanoTime() - probeNanos >= 0) {
+      probeNanos = loop.getNanoTime() + settings.interval().toNanos();
+      probeCoordinators(map);
     }
     loop.schedule(settings.interval().toNanos() / POLLS_PER_INTERVAL, this::pollCoordinator);
+  }
+
+  /**
+   * Asks the replicas of slot 0 whether they have a location, since a leader without one reports
+   * nothing. A poll without a backup ID changes nothing on a node that has one.
+   */
+  private void probeCoordinators(ClusterMap map) {
+    BackupMessage probe =
+        BackupMessage.newBuilder()
+            .setRequest(StepRequest.newBuilder().setStep(Step.STEP_POLL))
+            .build();
+    map.getPartitions(0).getReplicaNodeIdsList().forEach(nodeId -> sendMessage(nodeId, probe));
   }
 
   private void sendMessage(int nodeId, BackupMessage message) {
@@ -192,7 +236,11 @@ public final class BackupService {
         reply -> sendMessage(nodeId, message.toBuilder().setReply(reply).build());
     ClusterMap map = member.getMap();
     if (message.hasStatus()) {
-      boolean hasNewBackup = message.getStatus().getRestorableTime() != status.getRestorableTime();
+      long restorableTime = message.getStatus().getRestorableTime();
+      boolean hasNewBackup = restorableTime != 0 && restorableTime != status.getRestorableTime();
+      if (hasNewBackup) {
+        restorableNanos = loop.getNanoTime();
+      }
       status = message.getStatus();
       if (roles != null && hasNewBackup) {
         roles.marks().onBackupEnded();
@@ -202,8 +250,12 @@ public final class BackupService {
         onReply.accept(
             StepReply.newBuilder()
                 .setStep(message.getRequest().getStep())
-                .setFailure("It has no backup-location")
+                .setFailure(NO_LOCATION)
                 .build());
+      }
+    } else if (message.hasReply() && message.getBackupId().isEmpty()) {
+      if (message.getReply().getFailure().equals(NO_LOCATION)) {
+        status = status.toBuilder().setFailure("Node " + nodeId + ": " + NO_LOCATION).build();
       }
     } else if (message.hasReply()) {
       roles.coordinator().onReply(nodeId, message.getBackupId(), message.getReply());
@@ -235,7 +287,7 @@ public final class BackupService {
       NodeEnvironment.Storage storage, Map<Integer, Long> positions, long logTime) {
     executeOffLoop(
         storage.searcher(),
-        () -> ChangeReader.trimRows(storage.store(), positions, logTime, TRIM_BATCH_SIZE),
+        () -> findObsoleteRows(storage, positions, logTime),
         deletions -> {
           if (deletions.getMutations().isEmpty()) {
             scheduleTrim();
@@ -249,6 +301,19 @@ public final class BackupService {
                     loop.execute(() -> trimRows(storage, positions, logTime));
                   });
         });
+  }
+
+  /** Returns no row after a failure, so the next interval tries again. */
+  private WriteBatch findObsoleteRows(
+      NodeEnvironment.Storage storage, Map<Integer, Long> positions, long logTime) {
+    try {
+      return ChangeReader.trimRows(storage.store(), positions, logTime, TRIM_BATCH_SIZE);
+    } catch (CorruptionException damage) {
+      loop.execute(() -> reportDamage(damage));
+    } catch (RuntimeException e) {
+      LOG.warn("The change journal cannot be trimmed", e);
+    }
+    return new WriteBatch();
   }
 
   private <T> void executeOffLoop(Executor executor, Supplier<T> task, Consumer<T> callback) {

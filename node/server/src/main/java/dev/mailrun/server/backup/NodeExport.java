@@ -1,5 +1,6 @@
 package dev.mailrun.server.backup;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.protocol.SlotRange;
@@ -161,7 +162,7 @@ final class NodeExport {
 
   private void onRead(@Nullable Read read) {
     if (read == null) {
-      abort(STALLED);
+      abort(requireNonNullElse(session.findReadFailure(), STALLED));
     } else if (read.failure() != null) {
       fail(read.failure());
     } else if (read.chunk() == null) {

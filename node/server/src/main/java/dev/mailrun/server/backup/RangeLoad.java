@@ -3,6 +3,7 @@ package dev.mailrun.server.backup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.RestoreAction;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class RangeLoad {
   private static final long ROW_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private record CountedRows(List<RunRow> rows, long runCount) {}
 
   private final BackupEnvironment environment;
   private final ClusterClient client;
@@ -84,7 +87,10 @@ public final class RangeLoad {
         RestoreAction.RESTORE_ACTION_FIND_RANGE,
         slot,
         result -> {
-          if (!result.hasLoadedRange()) {
+          if (result.getRestoreFinished()) {
+            // All rows are loaded. Logging them again would bring back bytes that have been erased.
+            isDone = true;
+          } else if (!result.hasLoadedRange()) {
             load.run();
           } else if (result.getEndSlot() < range.endSlot()) {
             skipIfRecorded(result.getEndSlot(), load);
@@ -125,7 +131,9 @@ public final class RangeLoad {
 
   private void readRows(RangeReader reader) {
     environment.execute(
-        () -> Optional.ofNullable(reader.readRows()),
+        () ->
+            Optional.ofNullable(reader.readRows())
+                .map(rows -> new CountedRows(rows, RunRowReader.countRuns(rows))),
         rows ->
             rows.ifPresentOrElse(
                 read -> loadRows(reader, read), () -> recordRange(range.firstSlot())),
@@ -137,8 +145,9 @@ public final class RangeLoad {
     isDone = true;
   }
 
-  private void loadRows(RangeReader reader, List<RunRow> rows) {
-    runCount += rows.stream().filter(row -> row.getItemKind() == 0).count();
+  private void loadRows(RangeReader reader, CountedRows read) {
+    List<RunRow> rows = read.rows();
+    runCount += read.runCount();
     if (isVerifyOnly || rows.isEmpty()) {
       readRows(reader);
       return;
@@ -155,9 +164,9 @@ public final class RangeLoad {
       submitCommand(
           command,
           deadlineNanos,
-          _ -> {
+          result -> {
             if (--pendingCount == 0) {
-              isDone = refusal != null;
+              isDone = refusal != null || result.getRestoreFinished();
               if (!isDone) {
                 readRows(reader);
               }

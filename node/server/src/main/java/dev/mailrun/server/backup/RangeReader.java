@@ -55,12 +55,9 @@ public final class RangeReader {
       long sequence = link.name().getSequence();
       for (Layer layer : link.layers()) {
         if (isNeeded(layer, sequence)) {
-          for (int index = layer.getFirstChunk(); index < layer.getEndChunk(); index++) {
-            String name =
-                BackupRepository.getChunkName(
-                    link.name().clusterId(), link.exportId(), link.partitionSlot(), index);
-            chunks.add(new ChunkReference(name, sequence, layer.getIsBase()));
-          }
+          BackupRepository.listChunkNames(
+                  link.name().clusterId(), link.exportId(), link.partitionSlot(), layer)
+              .forEach(name -> chunks.add(new ChunkReference(name, sequence, layer.getIsBase())));
         }
       }
     }
@@ -74,8 +71,12 @@ public final class RangeReader {
   }
 
   private boolean isInChain(int slot, long sequence, boolean isBase) {
-    long baseSequence = cut.getBaseSequences(slot - cut.getFirstSlot());
-    return isBase ? sequence == baseSequence : sequence > baseSequence;
+    return isInChain(cut.getBaseSequences(slot - cut.getFirstSlot()), sequence, isBase);
+  }
+
+  /** Returns whether a slot with {@code baseSequence} needs a layer of backup {@code sequence}. */
+  static boolean isInChain(long baseSequence, long sequence, boolean isBase) {
+    return isBase ? sequence == baseSequence : baseSequence != 0 && sequence > baseSequence;
   }
 
   /** Returns the next rows, of which there may be none, or null after the last. */

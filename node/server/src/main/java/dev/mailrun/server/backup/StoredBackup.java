@@ -1,5 +1,6 @@
 package dev.mailrun.server.backup;
 
+import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.server.backup.format.Layer;
 import dev.mailrun.server.backup.format.Manifest;
@@ -75,6 +76,14 @@ public final class StoredBackup {
 
   /** Opens one of {@link #listRanges}. The first call reads all manifests of the chain. */
   public RangeReader openRange(SlotRange range) throws IOException {
+    if (manifest.getStateMachineVersion() > PartitionEngine.STATE_MACHINE_VERSION) {
+      throw new IOException(
+          "Backup %s has state machine version %d, but this release supports only %d"
+              .formatted(
+                  name.id(),
+                  manifest.getStateMachineVersion(),
+                  PartitionEngine.STATE_MACHINE_VERSION));
+    }
     PartitionCut cut =
         manifest.getPartitionsList().stream()
             .filter(partition -> PartitionExport.getSlots(partition).contains(range.firstSlot()))

@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.mailrun.engine.command.Permission;
+import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.server.partition.BackupSession;
 import java.io.IOException;
@@ -59,14 +60,22 @@ final class BackupRoutes {
   }
 
   private void readChunk(Exchange exchange) {
-    requireSession(exchange)
-        .readChunk(
-            exchange.getPathNumber("{index}"),
-            chunk ->
-                exchange.respond(
-                    chunk == null
-                        ? createInterruption().toResponse()
-                        : new Response(OK, "application/x-protobuf", chunk)));
+    BackupSession current = requireSession(exchange);
+    current.readChunk(
+        exchange.getPathNumber("{index}"),
+        chunk ->
+            exchange.respond(
+                chunk == null
+                    ? describeReadFailure(current).toResponse()
+                    : new Response(OK, "application/x-protobuf", chunk)));
+  }
+
+  private static Problem describeReadFailure(BackupSession failed) {
+    String failure = failed.findReadFailure();
+    return failure == null
+        ? createInterruption()
+        : Problem.fromResult(
+            ResultCode.RESULT_CODE_UNAVAILABLE, "The node cannot read its store: " + failure);
   }
 
   private void closeSession(Exchange exchange) {

@@ -8,7 +8,6 @@ import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
-import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import com.github.davidmoten.aws.lw.client.xml.builder.Xml;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -118,7 +117,13 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] content) throws IOException {
-    execute("PUT " + name, createRequest(name).method(HttpMethod.PUT).requestBody(content));
+    execute(
+        "PUT " + name,
+        createRequest(name)
+            .method(HttpMethod.PUT)
+            // A bucket with a default Object Lock retention refuses an upload without it.
+            .header("Content-MD5", computeMd5(content))
+            .requestBody(content));
   }
 
   @Override
@@ -202,7 +207,8 @@ public final class S3Store implements ObjectStore {
         throw new IOException(failure);
       }
       return document;
-    } catch (XmlParseException e) {
+    } catch (RuntimeException | StackOverflowError e) {
+      // The parser is recursive, and reports some malformed entities by an index out of bounds.
       throw new IOException(failure, e);
     }
   }
@@ -240,7 +246,8 @@ public final class S3Store implements ObjectStore {
     try {
       return Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(body));
     } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("The JDK lacks MD5, which DeleteObjects requires", e);
+      throw new IllegalStateException(
+          "The JDK lacks MD5, which the header Content-MD5 requires", e);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.mailrun.protocol.BackupChunk;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.storage.StateStore;
+import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's part in a backup: the partitions that it led when the session was opened.
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * calls {@link #takeSnapshotOf} and {@link #endBlocking}, which check none.
  */
 public final class BackupSession {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupSession.class);
+
   /** Bounds how long a coordinator that died can block deliveries. */
   private static final long BLOCKING_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
@@ -57,20 +62,28 @@ public final class BackupSession {
   private final List<Leadership> leaderships;
   private final List<SlotRange> slotRanges;
   private final List<SourceBuild> attachedBuilds;
+  private final Consumer<CorruptionException> onDamage;
   private boolean isBlocking = true;
   private State state = State.BLOCKING;
   private EventLoop.ScheduledTask timeout;
   private StateStore.@Nullable Snapshot snapshot;
   private final ArrayDeque<Export> exports = new ArrayDeque<>();
   private long nextChunkIndex;
+  private @Nullable String failure;
   private List<SourceBuild> lastBuilds = List.of();
 
   /**
    * Opens a session.
    *
    * @param attachedBuilds those of the node's workers. A partition may not have logged them yet
+   * @param onDamage gets the damage that a read finds in the store, on the loop
    */
-  public BackupSession(String backupId, Partitions partitions, List<SourceBuild> attachedBuilds) {
+  public BackupSession(
+      String backupId,
+      Partitions partitions,
+      List<SourceBuild> attachedBuilds,
+      Consumer<CorruptionException> onDamage) {
+    this.onDamage = onDamage;
     this.attachedBuilds = attachedBuilds;
     this.backupId = backupId;
     context = partitions.getContext();
@@ -223,9 +236,29 @@ public final class BackupSession {
     StateStore.Snapshot opened = requireNonNull(snapshot);
     executor.execute(
         () -> {
-          T result = read.apply(opened);
-          context.loop().execute(() -> callback.accept(endStep(State.CONFIRMED) ? result : null));
+          try {
+            T result = read.apply(opened);
+            context.loop().execute(() -> callback.accept(endStep(State.CONFIRMED) ? result : null));
+          } catch (RuntimeException | StackOverflowError e) {
+            context.loop().execute(() -> failRead(e, callback));
+          }
         });
+  }
+
+  private <T> void failRead(Throwable cause, Consumer<@Nullable T> callback) {
+    LOG.warn("Backup {} cannot read the store", backupId, cause);
+    failure = cause.toString();
+    close();
+    releaseSnapshot();
+    if (cause instanceof CorruptionException damage) {
+      onDamage.accept(damage);
+    }
+    callback.accept(null);
+  }
+
+  /** Returns why a read of the snapshot has failed, or null if none has. */
+  public @Nullable String findReadFailure() {
+    return failure;
   }
 
   private BackupChunk exportChunk() {

@@ -1,17 +1,11 @@
 package dev.mailrun.server.partition;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.engine.item.RunKeys;
-import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
-import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.SlotRange;
-import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.partition.format.ChangeRow;
-import dev.mailrun.storage.StateStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,22 +102,5 @@ public final class ChangeJournal {
         .putShort((short) firstSlot)
         .putLong(position)
         .array();
-  }
-
-  /**
-   * Deletes the rows that name the REFERENCE item of an event that was sent to a key. Only those
-   * can have anything that an erasure removes.
-   */
-  public static void deleteRowsWithKeyNames(StateStore store) {
-    var batch = new WriteBatch();
-    try (KeyValueReader.Cursor rows =
-        store.openCursor(Table.BACKUP_CHANGES, Slots.encodeKeyPrefix(Slots.COUNT))) {
-      for (boolean found = rows.seek(new byte[0]); found; found = rows.next()) {
-        if (new String(rows.getValue(), ISO_8859_1).contains(Keys.REFERENCE_PREFIX)) {
-          batch.delete(Table.BACKUP_CHANGES, rows.getKey());
-        }
-      }
-    }
-    store.write(batch);
   }
 }

@@ -67,6 +67,22 @@ final class BackupRepositoryTest {
   }
 
   @Test
+  void backupThatNeedsAMissingManifestOrADamagedBackupIsNotListed() throws IOException {
+    for (long sequence : new long[] {1, 2, 4}) {
+      writeBackup(CLUSTER_ID, sequence, 1, true);
+    }
+    assertThat(listSequences()).containsExactly(1L, 2L);
+
+    repository.recordDamage(CLUSTER_ID, 2, new DamagedBackupException("data/a", "is missing"));
+    repository.pruneBackups(CLUSTER_ID, Duration.ZERO, INTERVAL);
+    assertThat(listSequences()).containsExactly(1L);
+
+    writeBackup(CLUSTER_ID, 5, 5, true);
+    repository.pruneBackups(CLUSTER_ID, Duration.ZERO, INTERVAL);
+    assertThat(directory.resolve("manifests/" + CLUSTER_ID).toFile().list()).hasSize(1);
+  }
+
+  @Test
   void holdKeepsAChainForAnHourOfBackupsAfterItsLastRenewal() throws IOException {
     writeBackup(CLUSTER_ID, 1, 1, true);
     writeBackup(CLUSTER_ID, 2, 1, true);

@@ -25,6 +25,7 @@ class S3StoreTest {
 
   private final Queue<String> bodies = new ConcurrentLinkedQueue<>();
   private final Queue<String> queries = new ConcurrentLinkedQueue<>();
+  private final Queue<String> digests = new ConcurrentLinkedQueue<>();
   private final HttpServer server;
   private final S3Store store;
 
@@ -34,7 +35,8 @@ class S3StoreTest {
         "/",
         exchange -> {
           try (exchange) {
-            queries.add(exchange.getRequestURI().getRawQuery());
+            queries.add(String.valueOf(exchange.getRequestURI().getRawQuery()));
+            digests.addAll(exchange.getRequestHeaders().getOrDefault("Content-MD5", List.of()));
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(bodies.remove().getBytes(UTF_8));
           }
@@ -67,6 +69,7 @@ class S3StoreTest {
   @ValueSource(
       strings = {
         "",
+        "<html><script>location.search.split(/[&;]/)</script></html>",
         "<Error><Code>InternalError</Code></Error>",
         "<ListBucketResult><Contents><Key>a/1</Key></Contents>",
         FIRST_PAGE + "<NextMarker>a/1</NextMarker></ListBucketResult>"
@@ -77,6 +80,22 @@ class S3StoreTest {
     assertThatIOException()
         .isThrownBy(() -> store.listObjects("a", 10))
         .withMessageStartingWith("LIST a failed");
+  }
+
+  @Test
+  void deeplyNestedAnswerIsAFailure() {
+    bodies.add("<a>".repeat(200_000));
+
+    assertThatIOException().isThrownBy(() -> store.deleteObjects(List.of("a/1")));
+  }
+
+  @Test
+  void uploadHasTheDigestThatObjectLockRequires() throws IOException {
+    bodies.add("");
+
+    store.putObject("a/1", "abc".getBytes(UTF_8));
+
+    assertThat(digests).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
   }
 
   @Test

@@ -2,10 +2,13 @@ package dev.mailrun.storage.archive;
 
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,6 +34,10 @@ final class ArchiveMaintenance {
   private final Consumer<ArchiveFile> retireFile;
   private final List<Merge> merges = new ArrayList<>();
   private @Nullable ArchiveScrub scrub;
+  private volatile @Nullable CorruptionException damage;
+
+  /** The inputs of the merges that have met damage. They still expire. */
+  private final Set<ArchiveFile> unmergeableFiles = new HashSet<>();
 
   /**
    * Creates an instance without a merge in progress.
@@ -55,6 +62,11 @@ final class ArchiveMaintenance {
     this.evictsPages = evictsPages;
     this.changeState = changeState;
     this.retireFile = retireFile;
+  }
+
+  /** May be called from any thread. */
+  @Nullable CorruptionException findDamage() {
+    return damage;
   }
 
   ArchiveFileWriter createWriter(FileKind kind, long maxKeyCount) {
@@ -113,10 +125,14 @@ final class ArchiveMaintenance {
         .forEach(this::abandonMerge);
     List<ArchiveFile> expired =
         set.files().stream()
-            .filter(live -> !isBusy(live) && isExpired.test(live))
+            .filter(live -> !isBeingRead(live) && isExpired.test(live))
             .map(live -> live.file)
             .toList();
     if (!expired.isEmpty()) {
+      if (scrub != null) {
+        scrub.forgetFiles(expired);
+      }
+      expired.forEach(unmergeableFiles::remove);
       replaceFiles(kind, expired, null);
     }
     FileSet remaining = state.getLatest().getSet(kind);
@@ -162,7 +178,15 @@ final class ArchiveMaintenance {
       abandonMerge(merge);
       return 0;
     }
-    long copiedBytes = merge.copyRows(maxBytes);
+    long copiedBytes;
+    try {
+      copiedBytes = merge.copyRows(maxBytes);
+    } catch (CorruptionException e) {
+      damage = e;
+      unmergeableFiles.addAll(merge.listInputFiles());
+      abandonMerge(merge);
+      return 0;
+    }
     if (merge.isDone()) {
       ArchiveFile file = merge.writer.finishFile();
       long sequence = merge.inputs.getLast().sequence;
@@ -179,32 +203,43 @@ final class ArchiveMaintenance {
   /** Begins to scrub the present files. A merge in progress may have copied garbage. */
   void beginScrub(ArchiveVersion version) {
     List.copyOf(merges).forEach(this::abandonMerge);
-    scrub = new ArchiveScrub(version, this::createScrubWriter, this::replaceScrubbedFile);
+    scrub = new ArchiveScrub(version, this::beginScrubbedCopy, this::replaceScrubbedFile);
   }
 
   /** Does about {@code maxBytes} of the scrub, and returns whether no file remains. */
   boolean continueScrub(long maxBytes) {
     if (scrub != null) {
-      scrub.continueScrub(maxBytes);
+      try {
+        scrub.continueScrub(maxBytes);
+      } catch (CorruptionException e) {
+        damage = e;
+        scrub.stop();
+      }
       scrub = scrub.isDone() ? null : scrub;
     }
     return scrub == null;
   }
 
-  private @Nullable ArchiveFileWriter createScrubWriter(ArchiveFile file) {
-    return file.sizeBytes <= computeMaxMergeBytes() ? createWriter(file.kind, file.keyCount) : null;
+  private ArchiveScrub.@Nullable Copy beginScrubbedCopy(ArchiveFile file) {
+    LiveFile current = getLiveFile(file);
+    Horizons horizons = state.getLatest().getSet(file.kind).horizons();
+    return current.estimateLiveBytes(horizons) <= computeMaxMergeBytes()
+        ? new ArchiveScrub.Copy(createWriter(file.kind, file.keyCount), current, horizons)
+        : null;
   }
 
   private void replaceScrubbedFile(ArchiveFile file, @Nullable ArchiveFile copy) {
     // The store may have deleted further slots since the scan.
-    LiveFile current =
-        state
-            .getLatest()
-            .streamFiles()
-            .filter(live -> live.file.equals(file))
-            .findFirst()
-            .orElseThrow();
-    replaceFiles(file.kind, List.of(file), copy == null ? null : current.withFile(copy));
+    replaceFiles(file.kind, List.of(file), copy == null ? null : getLiveFile(file).withFile(copy));
+  }
+
+  private LiveFile getLiveFile(ArchiveFile file) {
+    return state
+        .getLatest()
+        .streamFiles()
+        .filter(live -> live.file.equals(file))
+        .findFirst()
+        .orElseThrow();
   }
 
   void onSlotsDeleted(SlotRange slots) {
@@ -224,9 +259,17 @@ final class ArchiveMaintenance {
     merge.writer.deleteFile();
   }
 
+  /** Returns whether no merge may take {@code live}. */
   private boolean isBusy(LiveFile live) {
-    return merges.stream().anyMatch(merge -> isInput(merge, live))
+    return isBeingRead(live)
+        || unmergeableFiles.contains(live.file)
         || (scrub != null && scrub.needsFile(live.file));
+  }
+
+  /** Expiry waits only for this, which ends without any free space. */
+  private boolean isBeingRead(LiveFile live) {
+    return merges.stream().anyMatch(merge -> isInput(merge, live))
+        || (scrub != null && scrub.isScanning() && scrub.needsFile(live.file));
   }
 
   private static boolean isInput(Merge merge, LiveFile live) {

@@ -2,8 +2,10 @@ package dev.mailrun.storage.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.storage.archive.GarbageScan.ScannedFile;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,25 +15,34 @@ import org.jspecify.annotations.Nullable;
  * the earliest first, so no crash can leave a row whose tombstone is gone.
  */
 final class ArchiveScrub {
+  /** The copy of {@code source}, without the slots and rows that are gone when it begins. */
+  record Copy(ArchiveFileWriter writer, LiveFile source, Horizons horizons) {
+    boolean keepsRow(byte[] key, byte[] value) {
+      int slot = ArchiveKeys.getSlot(key);
+      return source.hasSlot(slot) && ArchiveRows.getTime(value) > horizons.getTime(slot);
+    }
+  }
+
   private final GarbageScan scan;
   private final ArrayDeque<ScannedFile> remainingFiles;
-  private final Function<ArchiveFile, @Nullable ArchiveFileWriter> createWriter;
+  private final Function<ArchiveFile, @Nullable Copy> beginCopy;
   private final BiConsumer<ArchiveFile, @Nullable ArchiveFile> replaceFile;
-  private @Nullable ArchiveFileWriter writer;
+  private @Nullable Copy copy;
+  private boolean isStopped;
   private @Nullable FileCursor cursor;
   private int rowNumber;
 
   /**
    * Prepares the scrub of {@code version}, which has no staged row and no incomplete import.
    *
-   * @param createWriter begins the copy of a file, or returns null while the disk lacks the space
+   * @param beginCopy begins the copy of a file, or returns null while the disk lacks the space
    * @param replaceFile takes a file and its copy, which is null if no row remains
    */
   ArchiveScrub(
       ArchiveVersion version,
-      Function<ArchiveFile, @Nullable ArchiveFileWriter> createWriter,
+      Function<ArchiveFile, @Nullable Copy> beginCopy,
       BiConsumer<ArchiveFile, @Nullable ArchiveFile> replaceFile) {
-    this.createWriter = createWriter;
+    this.beginCopy = beginCopy;
     this.replaceFile = replaceFile;
     scan = new GarbageScan(version);
     remainingFiles = new ArrayDeque<>(scan.files);
@@ -41,13 +52,42 @@ final class ArchiveScrub {
     return remainingFiles.isEmpty();
   }
 
-  /** Returns whether {@code file} must neither be merged nor dropped. */
+  /** Returns whether {@code file} must not be merged. */
   boolean needsFile(ArchiveFile file) {
     return remainingFiles.stream().anyMatch(scanned -> scanned.live.file.equals(file));
   }
 
+  /** Returns whether the scrub is reading all its files side by side. */
+  boolean isScanning() {
+    return !isStopped && !scan.isDone();
+  }
+
+  /** Leaves out {@code files}, which are dropped whole. The scrub must not be scanning them. */
+  void forgetFiles(List<ArchiveFile> files) {
+    if (copy != null && files.contains(copy.source().file)) {
+      abandonCopy();
+    }
+    remainingFiles.removeIf(scanned -> files.contains(scanned.live.file));
+  }
+
+  /** Ends the work after damage. The scrub is then done only once all its files have expired. */
+  void stop() {
+    isStopped = true;
+    abandonCopy();
+  }
+
+  private void abandonCopy() {
+    if (copy != null) {
+      copy.writer().deleteFile();
+      copy = null;
+    }
+  }
+
   /** Scans or copies about {@code maxBytes}. */
   void continueScrub(long maxBytes) {
+    if (isStopped) {
+      return;
+    }
     if (!scan.isDone()) {
       scan.scanRows(maxBytes);
       return;
@@ -60,9 +100,9 @@ final class ArchiveScrub {
 
   private void copyRows(ScannedFile scanned, long maxBytes) {
     ArchiveFile file = scanned.live.file;
-    if (writer == null) {
-      writer = createWriter.apply(file);
-      if (writer == null) {
+    if (copy == null) {
+      copy = beginCopy.apply(file);
+      if (copy == null) {
         return;
       }
       cursor = GarbageScan.createRawCursor(file, 1);
@@ -73,22 +113,22 @@ final class ArchiveScrub {
     for (long readBytes = 0; rows.getKey() != null && readBytes < maxBytes; rows.next()) {
       byte[] key = requireNonNull(rows.getKey());
       byte[] value = rows.getValue();
-      if (!scanned.garbageRows.get(rowNumber++)) {
-        writer.addRow(key, value);
+      if (!scanned.garbageRows.get(rowNumber++) && copy.keepsRow(key, value)) {
+        copy.writer().addRow(key, value);
       }
       readBytes += key.length + value.length;
     }
     if (rows.getKey() == null) {
-      ArchiveFile copy = writer.finishFile();
-      writer = null;
+      ArchiveFile copied = copy.writer().finishFile();
+      copy = null;
       remainingFiles.removeFirst();
-      replaceFile.accept(file, copy);
+      replaceFile.accept(file, copied);
     }
   }
 
   void closeFile() {
-    if (writer != null) {
-      writer.closeFile();
+    if (copy != null) {
+      copy.writer().closeFile();
     }
   }
 }

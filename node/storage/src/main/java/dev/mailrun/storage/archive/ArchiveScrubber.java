@@ -1,6 +1,7 @@
 package dev.mailrun.storage.archive;
 
 import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.storage.disk.CorruptionException;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,14 @@ public final class ArchiveScrubber {
 
   /**
    * Verifies about {@code maxBytes} of one file, and returns their number. It throws a {@code
-   * CorruptionException} for a damaged block, which the next call reads again.
+   * CorruptionException} for a damaged block, which the next call reads again, and for damage that
+   * the store's maintenance has found.
    */
   public long verifyBlocks(int maxBytes) {
+    CorruptionException known = store.findDamage();
+    if (known != null) {
+      throw known;
+    }
     try (ArchiveSnapshot snapshot = store.openArchiveSnapshot()) {
       snapshot.closeInner();
       ArchiveFile file =

@@ -13,6 +13,7 @@ import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreKeys;
+import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import java.nio.file.Path;
@@ -79,8 +80,15 @@ public class ArchiveStore implements StateStore {
   /** The stages of a scrub before that of the underlying store. */
   private enum ScrubStage {
     NONE,
+    PREPARE,
     REWRITE,
     DELETE
+  }
+
+  /** Work that the flushes of a scrub execute a page at a time. Calls do not overlap. */
+  public interface PagedTask {
+    /** Reads about {@code maxBytes}, and returns whether the task is done. */
+    boolean executePage(long maxBytes);
   }
 
   /** A durable file that is not yet part of the store. */
@@ -123,6 +131,7 @@ public class ArchiveStore implements StateStore {
   private volatile boolean hasNewRows;
   private volatile boolean isDiskNearlyFull;
   private volatile ScrubStage scrubStage = ScrubStage.NONE;
+  private volatile PagedTask scrubPreparation = _ -> true;
 
   /** The files that had left the manifest at the end of {@link ScrubStage#REWRITE}. */
   private volatile List<ArchiveFile> scrubbedFiles = List.of();
@@ -324,6 +333,11 @@ public class ArchiveStore implements StateStore {
       }
       isDiskNearlyFull = false;
     }
+    for (int count = 0; count < SCRUB_SEALS && scrubStage == ScrubStage.PREPARE; count++) {
+      if (scrubPreparation.executePage(settings.sealBytes())) {
+        scrubStage = ScrubStage.REWRITE;
+      }
+    }
     for (int count = 0; count < SCRUB_SEALS && scrubStage == ScrubStage.REWRITE; count++) {
       runLocked(maintenanceLock, this::rewriteScrubbedFiles);
     }
@@ -370,8 +384,10 @@ public class ArchiveStore implements StateStore {
   /**
    * No write may overlap this call, and no import may be incomplete, since the scrub drops
    * tombstones. Returns false, and begins nothing, if the disk has no space for the staged rows.
+   *
+   * @param preparation deletes further rows, whose bytes the scrub then removes too
    */
-  public boolean tryBeginScrub() {
+  public boolean tryBeginScrub(PagedTask preparation) {
     var hasBegun = new AtomicBoolean();
     runLocked(
         maintenanceLock,
@@ -381,7 +397,8 @@ public class ArchiveStore implements StateStore {
           if (version.runs().staged() == null && version.histories().staged() == null) {
             runLocked(writeLock, scrubs::beginScrub);
             maintenance.beginScrub(version);
-            scrubStage = ScrubStage.REWRITE;
+            scrubPreparation = preparation;
+            scrubStage = ScrubStage.PREPARE;
             hasBegun.set(true);
           }
         });
@@ -390,9 +407,15 @@ public class ArchiveStore implements StateStore {
 
   @Override
   public void beginScrub() {
-    if (!tryBeginScrub()) {
+    if (!tryBeginScrub(_ -> true)) {
       throw new IllegalStateException("the disk has no space for the staged rows of the archive");
     }
+  }
+
+  @Override
+  public @Nullable CorruptionException findDamage() {
+    CorruptionException damage = maintenance.findDamage();
+    return damage == null ? inner.findDamage() : damage;
   }
 
   @Override

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -231,11 +232,29 @@ public final class FileSystemDisk implements Disk {
     public boolean read(long offset, ByteBuffer buffer) {
       long origin = offset - buffer.position();
       while (buffer.hasRemaining()) {
-        if (call("read", path, () -> channel.read(buffer, origin + buffer.position())) < 0) {
+        if (readPart(origin + buffer.position(), buffer) < 0) {
           return false;
         }
       }
       return true;
+    }
+
+    /** A read of an open file that fails twice is damage. */
+    private int readPart(long offset, ByteBuffer buffer) {
+      for (boolean isRetry = false; ; isRetry = true) {
+        try {
+          return channel.read(buffer, offset);
+        } catch (ClosedChannelException e) {
+          throw wrapError("read", path, e);
+        } catch (IOException e) {
+          if (isRetry) {
+            throw new CorruptionException(
+                "cannot read " + path + " at offset " + offset + ": " + e,
+                e,
+                new FailedRead(path, offset, buffer.remaining()));
+          }
+        }
+      }
     }
 
     @Override

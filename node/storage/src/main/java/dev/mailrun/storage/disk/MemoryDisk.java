@@ -101,6 +101,11 @@ public final class MemoryDisk implements Disk {
     getFile(path).flipBit(Math.toIntExact(offset), bit);
   }
 
+  /** Makes each read of the file fail that ends after {@code offset}, as a bad sector does. */
+  public synchronized void failReads(String path, long offset) {
+    getFile(path).setReadableBytes(offset);
+  }
+
   /** Corrupts a file by discarding its bytes from {@code size} on. */
   public synchronized void truncate(String path, long size) {
     getFile(path).truncate(Math.toIntExact(size));

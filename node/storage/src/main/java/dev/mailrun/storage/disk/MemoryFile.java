@@ -24,6 +24,7 @@ final class MemoryFile {
   private byte[] bytes = new byte[0];
   private int size;
   private int syncedSize;
+  private long readableBytes = Long.MAX_VALUE;
 
   MemoryFile(Disk.FileIdentity identity) {
     this.identity = identity;
@@ -49,7 +50,14 @@ final class MemoryFile {
     return Arrays.equals(bytes, 0, size, other.bytes, 0, other.size);
   }
 
+  void setReadableBytes(long sizeBytes) {
+    readableBytes = sizeBytes;
+  }
+
   boolean read(int offset, ByteBuffer buffer) {
+    if ((long) offset + buffer.remaining() > readableBytes) {
+      throw new CorruptionException("injected failure of a read at offset " + offset);
+    }
     if (offset < size) {
       buffer.put(bytes, offset, Math.min(buffer.remaining(), size - offset));
     }

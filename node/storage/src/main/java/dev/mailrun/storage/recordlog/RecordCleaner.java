@@ -1,7 +1,13 @@
 package dev.mailrun.storage.recordlog;
 
+import dev.mailrun.storage.disk.CorruptionException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +48,11 @@ final class RecordCleaner {
   private volatile long orderedStoreBytes;
   private volatile long archiveBytes;
   private volatile long freeDiskBytes = Long.MAX_VALUE;
+  private volatile @Nullable CorruptionException damage;
+
+  /** These are not cleaned. Their intact records can still be read and replaced. */
+  private final Set<Integer> damagedSegmentIds = new HashSet<>();
+
   private @Nullable RecordSegment victim;
   private long[] locations = {};
   private int nextIndex;
@@ -66,6 +77,11 @@ final class RecordCleaner {
     scrubEndId = log.manifest.getNextSegmentId();
   }
 
+  /** May be called from any thread. */
+  @Nullable CorruptionException findDamage() {
+    return damage;
+  }
+
   boolean isDue() {
     return selectPolicy() != null;
   }
@@ -84,9 +100,8 @@ final class RecordCleaner {
         break;
       }
       int liveBytes = segment.getLiveBytes();
-      nextIndex =
-          segment.file.readRecords(
-              locations, nextIndex, (entry, value) -> cleanRecord(segment, entry, value));
+      readNextRecords(segment)
+          .forEach(record -> cleanRecord(segment, record.getKey(), record.getValue()));
       costBytes += liveBytes - segment.getLiveBytes();
       costBytes += Math.ceilDiv(settings.segmentBytes(), READ_COST_DIVISOR);
       if (segment.getLiveBytes() == 0) {
@@ -96,6 +111,25 @@ final class RecordCleaner {
     }
     log.commitChanges();
     return costBytes >= budgetBytes;
+  }
+
+  /** Changes nothing in the log, so damage leaves no change incomplete. */
+  private List<Map.Entry<RecordEntry, byte[]>> readNextRecords(RecordSegment segment) {
+    List<Map.Entry<RecordEntry, byte[]>> records = new ArrayList<>();
+    try {
+      nextIndex =
+          segment.file.readRecords(
+              locations, nextIndex, (entry, value) -> records.add(Map.entry(entry, value)));
+    } catch (CorruptionException e) {
+      skipVictim(segment, e);
+    }
+    return records;
+  }
+
+  private void skipVictim(RecordSegment segment, CorruptionException found) {
+    damage = found;
+    damagedSegmentIds.add(segment.id);
+    victim = null;
   }
 
   private void cleanRecord(RecordSegment segment, RecordEntry entry, byte[] value) {
@@ -119,15 +153,20 @@ final class RecordCleaner {
     if (victim == null || victim.getLiveBytes() == 0) {
       victim =
           log.manifest.getSegments().stream()
+              .filter(segment -> !damagedSegmentIds.contains(segment.id))
               .filter(segment -> segment.isSealed() && policy.applyAsDouble(segment) > 0)
               .max(Comparator.comparingDouble(policy))
               .orElse(null);
       LongStream.Builder liveLocations = LongStream.builder();
       if (victim != null) {
-        victim.forEachLiveEntry(
-            ByteBuffer.allocate(victim.getSummaryBytes()),
-            (entries, offset) ->
-                liveLocations.add(entries.getLong(offset + RecordEntry.LOCATION_OFFSET)));
+        try {
+          victim.forEachLiveEntry(
+              ByteBuffer.allocate(victim.getSummaryBytes()),
+              (entries, offset) ->
+                  liveLocations.add(entries.getLong(offset + RecordEntry.LOCATION_OFFSET)));
+        } catch (CorruptionException e) {
+          skipVictim(victim, e);
+        }
       }
       locations = liveLocations.build().toArray();
       nextIndex = 0;
@@ -138,7 +177,9 @@ final class RecordCleaner {
   /** Returns the benefit of cleaning a segment, or null if no limit is exceeded. */
   private @Nullable ToDoubleFunction<RecordSegment> selectPolicy() {
     if (scrubEndId > 0
-        && log.manifest.getSegments().stream().anyMatch(segment -> segment.id < scrubEndId)) {
+        && log.manifest.getSegments().stream()
+            .anyMatch(
+                segment -> segment.id < scrubEndId && !damagedSegmentIds.contains(segment.id))) {
       return segment -> segment.id < scrubEndId ? getAge(segment) : 0;
     }
     scrubEndId = 0;

@@ -5,6 +5,7 @@ import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.storage.rocksdb.RocksStateStore;
@@ -200,6 +201,11 @@ public class RecordLogStore implements StateStore {
           files.retireFiles(log.manifest.getNextSegmentId());
           isScrubbingLog = true;
         });
+  }
+
+  @Override
+  public @Nullable CorruptionException findDamage() {
+    return cleaner.findDamage();
   }
 
   @Override

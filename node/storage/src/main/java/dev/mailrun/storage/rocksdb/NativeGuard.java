@@ -1,13 +1,17 @@
 package dev.mailrun.storage.rocksdb;
 
 import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.FailedRead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -16,6 +20,11 @@ import org.rocksdb.Status;
  * close, which would crash the process, into an {@link IllegalStateException}.
  */
 final class NativeGuard {
+  /** The messages of RocksDB's env/io_posix.cc. No status code tells a read from a write. */
+  private static final Pattern FAILED_READ =
+      Pattern.compile(
+          "While (?:pread offset (\\d+) len (\\d+)|reading file sequentially): (.+?): ");
+
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private final Set<Resource> openResources = ConcurrentHashMap.newKeySet();
   private boolean closed;
@@ -75,6 +84,18 @@ final class NativeGuard {
 
   static RuntimeException translateError(RocksDBException error) {
     String message = "RocksDB: " + error.getMessage();
+    Matcher read = FAILED_READ.matcher(message);
+    if (read.find()) {
+      return new CorruptionException(
+          message,
+          error,
+          read.group(1) == null
+              ? new FailedRead(Path.of(read.group(3)), 0, Long.MAX_VALUE)
+              : new FailedRead(
+                  Path.of(read.group(3)),
+                  Long.parseLong(read.group(1)),
+                  Long.parseLong(read.group(2))));
+    }
     Status status = error.getStatus();
     boolean corrupt =
         status != null

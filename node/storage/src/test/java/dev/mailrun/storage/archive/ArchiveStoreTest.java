@@ -32,9 +32,12 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveStoreTest {
   private static final ArchiveSettings SMALL = new ArchiveSettings(4_096, 256, 4);
@@ -593,6 +596,66 @@ class ArchiveStoreTest {
     flushUntilIdle();
     assertThat(disk.getFreeBytes()).isPositive();
     assertReadsMatch(store, expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void scrubWithoutSpaceDoesNotPreventExpiry(int keptRowCount) {
+    writeRuns(0, 2_000);
+    flushUntilIdle();
+    writeRuns(0, 1);
+    flushUntilIdle();
+    long fullBytes = sumFileBytes();
+    disk.setCapacityBytes(fullBytes + fullBytes / 100);
+    store.beginScrub();
+    IntStream.range(0, 100).forEach(_ -> store.flush());
+    assertThat(store.isScrubbing()).isTrue();
+
+    expire(SlotRange.ALL, time - keptRowCount, time - keptRowCount);
+    IntStream.range(0, 100).forEach(_ -> store.flush());
+
+    assertThat(store.isScrubbing()).isFalse();
+    assertThat(sumFileBytes()).isLessThan(fullBytes / 4);
+    assertReadsMatch(store, expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageThatAMergeOrScrubFindsIsReportedAndStopsNeitherWritesNorExpiry(boolean scrubs) {
+    writeRuns(0, 100);
+    flushUntilIdle();
+    for (String name : listFiles()) {
+      disk.flipBit(ArchiveStore.DIRECTORY + "/" + name, 20, 0);
+    }
+
+    if (scrubs) {
+      store.beginScrub();
+    }
+    for (int index = 1; index <= 40; index++) {
+      writeRuns(100 * index, 100);
+      store.flush();
+    }
+
+    assertThat(store.findDamage()).isNotNull();
+    assertThat(store.isScrubbing()).isEqualTo(scrubs);
+    expire(SlotRange.ALL, time, time);
+    flushUntilIdle();
+    assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void eachFlushOfAScrubExecutesABoundedPartOfItsPreparation() {
+    var pageCount = new AtomicInteger();
+    assertThat(store.tryBeginScrub(_ -> pageCount.incrementAndGet() == 100)).isTrue();
+    assertThat(pageCount).hasValue(0);
+
+    store.flush();
+    assertThat(pageCount.get()).isBetween(1, 99);
+    while (store.isScrubbing()) {
+      store.flush();
+    }
+
+    assertThat(pageCount).hasValue(100);
   }
 
   @Test

@@ -129,6 +129,23 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   @Test
+  void damageThatTheCleanerFindsIsReportedAndStopsNoWrite() {
+    StateStore store = openStore();
+    putRun(store, 0, 1);
+    disk.flipBit(listPaths().getFirst(), 100, 0);
+
+    store.beginScrub();
+    for (int version = 1; version <= 100; version++) {
+      putRun(store, 1, version);
+      store.flush();
+    }
+
+    assertThat(store.findDamage()).isNotNull();
+    assertThat(store.isScrubbing()).isTrue();
+    assertThat(store.get(Table.RUNS, encodeKey(1))).isEqualTo(encodeValue(100));
+  }
+
+  @Test
   void writesFailAfterAFailedWrite() {
     StateStore store = openStore();
     disk.setCapacityBytes(0);

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
   private static final int RECORD_BYTES = 1024 - WalRecord.HEADER_BYTES;
@@ -184,6 +185,16 @@ class WriteAheadLogTest {
         disk.flipBit(path, offset, offset % 8);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, WalSegment.HEADER_BYTES})
+  void unreadableSegmentIsCorruption(int firstUnreadableOffset) {
+    appendRecords(openLog(disk), 1);
+
+    disk.failReads(findSegment(0), firstUnreadableOffset);
+
+    assertThat(replay(disk).getStatus()).isEqualTo(Status.CORRUPT);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.mailrun.simulator.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -17,13 +18,22 @@ import java.util.stream.Stream;
  * The continuous backups of a simulated node.
  *
  * @param snapshotListener gets each snapshot of the node's store that is restricted to some slots
+ * @param failsReads whether the reads of those snapshots fail
  */
 public record NodeBackups(
     BackupSettings settings,
     ObjectStore store,
-    BiConsumer<KeyValueReader, List<SlotRange>> snapshotListener) {
+    BiConsumer<KeyValueReader, List<SlotRange>> snapshotListener,
+    BooleanSupplier failsReads) {
   private static final Latency LATENCY = Latency.ofMicros(50, 4_000);
   private static final int THREAD_COUNT = 4;
+
+  public NodeBackups(
+      BackupSettings settings,
+      ObjectStore store,
+      BiConsumer<KeyValueReader, List<SlotRange>> snapshotListener) {
+    this(settings, store, snapshotListener, () -> false);
+  }
 
   void enable(Node node, SimulatedProcess loop) {
     List<Executor> threads =

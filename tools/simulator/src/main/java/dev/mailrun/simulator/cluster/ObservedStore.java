@@ -6,7 +6,7 @@ import dev.mailrun.storage.StateStore;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a checker the very snapshots from which a node exports its backups. */
@@ -17,16 +17,24 @@ final class ObservedStore {
 
   private ObservedStore() {}
 
-  /** {@code listener} gets {@code snapshot} if that is restricted to some slots. */
+  /** The listener of {@code backups} gets {@code snapshot} if that is restricted to some slots. */
   @SuppressWarnings("unchecked")
-  static StateStore.Snapshot wrapSnapshot(
-      StateStore.Snapshot snapshot, BiConsumer<KeyValueReader, List<SlotRange>> listener) {
+  static StateStore.Snapshot wrapSnapshot(StateStore.Snapshot snapshot, NodeBackups backups) {
+    var isRestricted = new AtomicBoolean();
     return createProxy(
         StateStore.Snapshot.class,
         snapshot,
         (methodName, arguments, result) -> {
           if (methodName.equals("restrictTo")) {
-            listener.accept(snapshot, (List<SlotRange>) arguments[0]);
+            backups.snapshotListener().accept(snapshot, (List<SlotRange>) arguments[0]);
+            isRestricted.set(true);
+          } else if (isRestricted.get()
+              && !methodName.equals("close")
+              && backups.failsReads().getAsBoolean()) {
+            if (result instanceof KeyValueReader.Cursor cursor) {
+              cursor.close();
+            }
+            throw new IllegalStateException("injected failure of a read");
           }
           return result;
         });

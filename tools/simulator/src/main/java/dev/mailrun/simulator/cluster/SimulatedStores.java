@@ -65,7 +65,7 @@ final class SimulatedStores {
           public Snapshot openSnapshot() {
             return backups == null
                 ? super.openSnapshot()
-                : ObservedStore.wrapSnapshot(super.openSnapshot(), backups.snapshotListener());
+                : ObservedStore.wrapSnapshot(super.openSnapshot(), backups);
           }
         };
     verifyRecords(store);

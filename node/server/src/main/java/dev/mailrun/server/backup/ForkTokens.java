@@ -1,0 +1,38 @@
+package dev.mailrun.server.backup;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.server.backup.format.Manifest;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Tells apart the backups of two forks that have one cluster ID. Each forked data directory has a
+ * random token, and a manifest has the tokens of all nodes that its fork has had.
+ */
+final class ForkTokens {
+  private ForkTokens() {}
+
+  /** Returns the tokens for a child of {@code parent}, by node ID. */
+  static Map<Integer, Long> mergeTokens(Manifest parent, ClusterMap map) {
+    Map<Integer, Long> tokens = new TreeMap<>(parent.getForkTokensMap());
+    map.getNodesList().stream()
+        .filter(node -> node.getForkToken() != 0)
+        .forEach(node -> tokens.put(node.getId(), node.getForkToken()));
+    return tokens;
+  }
+
+  /** Throws if another fork than that of {@code map} has written {@code manifest}. */
+  static void checkOwner(Manifest manifest, ClusterMap map) throws IOException {
+    for (NodeInfo node : map.getNodesList()) {
+      if (manifest.getForkTokensOrDefault(node.getId(), node.getForkToken())
+          != node.getForkToken()) {
+        throw new IOException(
+            ("The backup-location has backups of another fork with the cluster ID %s. Give this"
+                    + " cluster another backup-location, or delete those backups")
+                .formatted(map.getClusterId()));
+      }
+    }
+  }
+}

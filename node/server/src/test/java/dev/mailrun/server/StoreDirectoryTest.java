@@ -1,0 +1,34 @@
+package dev.mailrun.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.storage.StoreSettings;
+import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.FailedRead;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class StoreDirectoryTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storeIsReplacedOnlyIfTheReadThatStoppedTheNodeFailsAgain(
+      boolean failsAgain, @TempDir Path directory) throws IOException {
+    var stores = new StoreDirectory(directory);
+    stores.openStore(StoreSettings.DEFAULT).close();
+    Path file = directory.resolve("store/probe");
+    // A directory can be opened, and every read of it fails.
+    var unused = failsAgain ? Files.createDirectory(file) : Files.writeString(file, "intact");
+
+    stores.recordFailure(
+        new CorruptionException("cannot read", new IOException(), new FailedRead(file, 0, 6)));
+    stores.openStore(StoreSettings.DEFAULT).close();
+
+    assertThat(Files.exists(file)).isEqualTo(!failsAgain);
+    assertThat(directory.toFile().list()).hasSize(failsAgain ? 2 : 1);
+    assertThat(directory.resolve("store/UNREADABLE")).doesNotExist();
+  }
+}

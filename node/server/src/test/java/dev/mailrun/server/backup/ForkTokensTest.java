@@ -1,0 +1,35 @@
+package dev.mailrun.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.server.backup.format.Manifest;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+final class ForkTokensTest {
+  @Test
+  void otherForkIsRefusedEvenAfterTheOwnerHasReplacedItsNodes() throws IOException {
+    Manifest manifest = Manifest.getDefaultInstance();
+    for (ClusterMap map : new ClusterMap[] {createMap(1, 0), createMap(1, 7), createMap(2, 0)}) {
+      ForkTokens.checkOwner(manifest, map);
+      manifest =
+          Manifest.newBuilder().putAllForkTokens(ForkTokens.mergeTokens(manifest, map)).build();
+    }
+    Manifest newest = manifest;
+
+    for (long token : new long[] {0, 8}) {
+      assertThatIOException()
+          .isThrownBy(() -> ForkTokens.checkOwner(newest, createMap(1, token)))
+          .withMessageContaining("another fork with the cluster ID fork-a");
+    }
+  }
+
+  private static ClusterMap createMap(int nodeId, long token) {
+    return ClusterMap.newBuilder()
+        .setClusterId("fork-a")
+        .addNodes(NodeInfo.newBuilder().setId(nodeId).setForkToken(token))
+        .build();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.mailrun.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FileSystemDiskTest {
+  @Test
+  void failedReadIsDamageUnlessTheFileIsClosed(@TempDir Path directory) throws Exception {
+    // The kernel fails every read of a pipe at an offset.
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Disk.OpenFile file = new FileSystemDisk(directory).open("pipe");
+
+    try (file) {
+      assertThatExceptionOfType(CorruptionException.class)
+          .isThrownBy(() -> file.read(4, ByteBuffer.allocate(8)))
+          .extracting(CorruptionException::getFailedRead)
+          .isEqualTo(new FailedRead(pipe, 4, 8));
+    }
+
+    assertThatExceptionOfType(UncheckedIOException.class)
+        .isThrownBy(() -> file.read(4, ByteBuffer.allocate(8)));
+  }
+}
