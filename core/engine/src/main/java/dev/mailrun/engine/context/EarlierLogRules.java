@@ -136,6 +136,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a reset removes a status value that the discarded entries have published. */
+  default boolean removesDiscardedStatusValues() {
+    return true;
+  }
+
   /** Returns whether the sweep starts again when stored due times may have become too late. */
   default boolean restartsSweeps() {
     return true;

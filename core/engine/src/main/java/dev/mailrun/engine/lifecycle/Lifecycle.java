@@ -179,6 +179,7 @@ public final class Lifecycle {
     }
     run.record
         .clearCodec()
+        .clearStatusPosition()
         .setGeneration(run.record.getGeneration() + 1)
         .setInput(run.payloads.replace(run.record.getInput(), nextInput))
         .setDispatchAt(now);

@@ -13,6 +13,7 @@ import dev.mailrun.engine.format.Membership;
 import dev.mailrun.engine.key.Memberships;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.wait.EventDeadlines;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.NameClosing;
@@ -57,6 +58,29 @@ public final class PriorStates {
         ? run.record.getMailboxClosed()
         : repeatsDecodeFailure(run, entry.getMarker())) {
       run.record.getPriorStateBuilder().setWasInEffect(true);
+    }
+  }
+
+  /** Precedes the entries of {@code commit}, and records the position of its status value. */
+  public static void recordStatusValue(Run run, CommitTask commit, LogContext context) {
+    if (!commit.hasStatusValue() || !context.rules().removesDiscardedStatusValues()) {
+      return;
+    }
+    // The handler commits at any entry but a step or a marker, so the value precedes that entry.
+    List<HistoryEntry> entries = commit.getEntriesList();
+    boolean precedesLast =
+        !entries.isEmpty() && !entries.getLast().hasStep() && !entries.getLast().hasMarker();
+    run.record.setStatusPosition(run.history.getLength() + entries.size() - (precedesLast ? 1 : 0));
+  }
+
+  /**
+   * Removes a status value that follows the first {@code keptCount} entries. No earlier one is
+   * stored.
+   */
+  static void removeStatusValue(Run run, int keptCount) {
+    if (run.record.hasStatusPosition() && run.record.getStatusPosition() >= keptCount) {
+      run.payloads.release(run.record.getStatusValue());
+      run.record.clearStatusValue().clearStatusPosition();
     }
   }
 

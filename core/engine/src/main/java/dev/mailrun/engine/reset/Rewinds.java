@@ -37,6 +37,7 @@ final class Rewinds {
     ResetVersions.recordReset(run, plan, request, context);
     PriorStates.restoreLabels(run, record.getPriorState());
     record.clearPriorState();
+    PriorStates.removeStatusValue(run, plan.getPosition() + retainedCount);
     for (HistoryEntry entry : discarded.subList(retainedCount, discarded.size()).reversed()) {
       PriorStates.restoreState(run, entry);
       Withdrawal.withdrawRead(run, entry);

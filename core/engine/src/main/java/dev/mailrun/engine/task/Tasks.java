@@ -178,6 +178,7 @@ public final class Tasks {
       run.record.getBackupBuildsBuilder().clearLostBuilds();
     }
     updateAttributes(run, commit);
+    PriorStates.recordStatusValue(run, commit, context);
     DeadLetters.preloadUndecodablePayloads(run, commit);
     boolean lastEntryResolved = false;
     int announcementIndex = findTrailingAnnouncements(commit, context);

@@ -371,6 +371,23 @@ class ResetTest extends EngineTestBase {
   }
 
   @Test
+  void statusValueIsRemovedOnlyIfItFollowsThePosition() {
+    run.commit(
+        createCommit(createEntry(createWait().setTimeoutMs(0)))
+            .setStatusValue(createPayload("paid")));
+    failAtStep();
+    reset(ResetRun.newBuilder());
+    assertThat(run.describe().getCustomStatus()).isEqualTo(createPayload("paid"));
+
+    run.commit(
+        createCommit(FAILED_STEP)
+            .setStatusValue(createPayload("failed"))
+            .setFail(Failure.getDefaultInstance()));
+    reset(ResetRun.newBuilder());
+    assertThat(run.describe().hasCustomStatus()).isFalse();
+  }
+
+  @Test
   void labelAfterAKeptStepReverts() {
     run.commit(
         createCommit(createStep("charge", "done"))

@@ -119,6 +119,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean removesDiscardedStatusValues() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean restartsSweeps() {
     return version >= 5;
   }
