@@ -122,7 +122,7 @@ public final class KeyReferences {
       ReferenceBatch.Builder undecided = batch.toBuilder().clearReferenceIds();
       for (String referenceId : batch.getReferenceIdsList()) {
         KeyMember holder = findEarlierHolder(key, referenceId, context);
-        boolean isAnswered = answer != null && answer.getMember().equals(holder);
+        boolean isAnswered = answer != null && holder != null && holder.equals(answer.getMember());
         if (mayHaveEvent(key, referenceId)
             || (answer != null && isAnswered && !KeyReceipts.isRunGone(answer))) {
           renewed.addReferenceIds(referenceId);

@@ -70,7 +70,7 @@ public final class KeyAudit {
   /** An event expires at its own timeout, although an earlier one stays buffered for longer. */
   public void checkLowerBufferTimeout() {
     String key = "unclaimed";
-    for (int timeoutMillis : List.of(20_000, 100)) {
+    for (int timeoutMillis : List.of(30_000, 2_000, 10_000)) {
       operator.changeSettings(ClusterSettings.newBuilder().setKeyBufferTimeoutMs(timeoutMillis));
       var send =
           SendEvent.newBuilder()
@@ -81,11 +81,11 @@ public final class KeyAudit {
     }
     cluster.waitUntil(
         "a buffered event expires", () -> !listDeadLetters().isEmpty(), Operator.TIMEOUT);
-    if (!listDeadLetters().getFirst().getEvent().getReferenceId().equals("after-100")) {
+    if (!listDeadLetters().getFirst().getEvent().getReferenceId().equals("after-2000")) {
       throw new Violation(
           "KEY-9", "the first dead letter is not that of the lower timeout: " + listDeadLetters());
     }
-    cluster.waitUntil("both events expire", () -> listDeadLetters().size() == 2, Operator.TIMEOUT);
+    cluster.waitUntil("all events expire", () -> listDeadLetters().size() == 3, Operator.TIMEOUT);
     acknowledgeDeadLetters(listDeadLetters().stream());
   }
 
