@@ -385,6 +385,27 @@ class DiskVerificationTest {
     assertThat(List.of(first, second)).allMatch(n -> n.host.getDiskState() == DISK_STATE_LOST);
   }
 
+  /**
+   * These histories equal a power loss of all nodes, and a reboot beside a dead node. They are the
+   * assumption in docs/guarantees.md.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void machinesThatAreRestoredInPlaceServeBesideAThirdVoterThatWasDown(boolean firstReturns) {
+    third.kill();
+    int survivingCount = cluster.acknowledged.size();
+    restoreTwoMachines(TestNode::copyBlocks);
+    cluster.acknowledged.subList(survivingCount, cluster.acknowledged.size()).clear();
+    cluster.forgetDigests();
+    if (!firstReturns) {
+      first.kill();
+    }
+    third.start();
+
+    assertThat(cluster.tryWrite(WAIT_MILLIS)).isTrue();
+    cluster.waitForConvergence();
+  }
+
   /** The first machine has then kept running, but has seen only the restored second one. */
   @Test
   void restoredMachinesDoNotConfirmEachOtherAtAFurtherReboot() {
