@@ -266,12 +266,11 @@ public final class DiskVerifier {
   void updateAwaitingEvidence() {
     boolean isTimeoutRunning = verification.isPending() && !timedOut;
     context.peers.rollbackSuspected = isTimeoutRunning || verification.isRolledBack();
-    boolean awaiting =
-        isTimeoutRunning
-            || verification.isStateFileMissing()
-            || (verification.isPending()
-                && !isConfirmedByStateFile()
-                && context.peers.isRollbackOfAPeerSuspected());
+    boolean sharesPeerRollback =
+        verification.isPending()
+            && context.peers.isRollbackOfAPeerSuspected()
+            && !isConfirmedByStateFile();
+    boolean awaiting = isTimeoutRunning || sharesPeerRollback || verification.isStateFileMissing();
     if (awaiting != context.awaitingEvidence) {
       context.awaitingEvidence = awaiting;
       groups.values().forEach(Group::updateAwaitingEvidence);
