@@ -21,7 +21,7 @@ final class StoreDirectoryTest {
     stores.openStore(StoreSettings.DEFAULT).close();
     Path file = directory.resolve("store/probe");
     // A directory can be opened, and every read of it fails.
-    var unused = failsAgain ? Files.createDirectory(file) : Files.writeString(file, "intact");
+    var _ = failsAgain ? Files.createDirectory(file) : Files.writeString(file, "intact");
 
     stores.recordFailure(
         new CorruptionException("cannot read", new IOException(), new FailedRead(file, 0, 6)));

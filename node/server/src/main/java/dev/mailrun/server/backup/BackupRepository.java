@@ -268,7 +268,7 @@ public final class BackupRepository {
 
   /** Throws a {@link DamagedBackupException} if the object is missing or fails its checksum. */
   void verifyObject(String name) throws IOException {
-    var unused = readVerifiedBytes(name);
+    var _ = readVerifiedBytes(name);
   }
 
   private byte[] readVerifiedBytes(String name) throws IOException {

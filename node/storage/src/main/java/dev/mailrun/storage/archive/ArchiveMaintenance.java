@@ -212,12 +212,19 @@ final class ArchiveMaintenance {
       try {
         scrub.continueScrub(maxBytes);
       } catch (CorruptionException e) {
-        damage = e;
-        scrub.stop();
+        stopScrub(e);
       }
       scrub = scrub.isDone() ? null : scrub;
     }
     return scrub == null;
+  }
+
+  /** Reports {@code found}, and lets the files of the scrub expire. */
+  void stopScrub(CorruptionException found) {
+    damage = found;
+    if (scrub != null) {
+      scrub.stop();
+    }
   }
 
   private ArchiveScrub.@Nullable Copy beginScrubbedCopy(ArchiveFile file) {

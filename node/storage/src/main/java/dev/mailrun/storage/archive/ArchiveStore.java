@@ -333,11 +333,7 @@ public class ArchiveStore implements StateStore {
       }
       isDiskNearlyFull = false;
     }
-    for (int count = 0; count < SCRUB_SEALS && scrubStage == ScrubStage.PREPARE; count++) {
-      if (scrubPreparation.executePage(settings.sealBytes())) {
-        scrubStage = ScrubStage.REWRITE;
-      }
-    }
+    prepareScrub();
     for (int count = 0; count < SCRUB_SEALS && scrubStage == ScrubStage.REWRITE; count++) {
       runLocked(maintenanceLock, this::rewriteScrubbedFiles);
     }
@@ -421,6 +417,18 @@ public class ArchiveStore implements StateStore {
   @Override
   public boolean isScrubbing() {
     return scrubStage != ScrubStage.NONE || inner.isScrubbing();
+  }
+
+  private void prepareScrub() {
+    try {
+      for (int count = 0; count < SCRUB_SEALS && scrubStage == ScrubStage.PREPARE; count++) {
+        if (scrubPreparation.executePage(settings.sealBytes())) {
+          scrubStage = ScrubStage.REWRITE;
+        }
+      }
+    } catch (CorruptionException e) {
+      runLocked(maintenanceLock, () -> maintenance.stopScrub(e));
+    }
   }
 
   private void rewriteScrubbedFiles() {
