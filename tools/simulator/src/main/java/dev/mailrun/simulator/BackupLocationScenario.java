@@ -1,5 +1,6 @@
 package dev.mailrun.simulator;
 
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.backup.BackupName;
 import dev.mailrun.server.backup.BackupService;
 import dev.mailrun.server.backup.BackupSettings;
@@ -62,13 +63,15 @@ final class BackupLocationScenario {
   }
 
   private void runPhases() throws IOException {
-    simulation.cluster.enableBackups(
+    var backups =
         new NodeBackups(
             SETTINGS,
             new FaultyStore(),
             checker::recordSnapshot,
-            () -> fault == Fault.UNREADABLE_SNAPSHOTS));
+            () -> fault == Fault.UNREADABLE_SNAPSHOTS);
     simulation.allowFailoverDelay();
+    enableOneFollower(backups);
+    simulation.cluster.enableBackups(backups);
     simulation.createWorkloads().planMixed(6);
     simulation.scheduler.runFor(Duration.ofSeconds(3));
     replaceLocationAfterItsFirstBackup();
@@ -78,6 +81,20 @@ final class BackupLocationScenario {
     checkFailureIsReported(Fault.UNREADABLE_SNAPSHOTS, "injected failure of a read");
     fillLocation();
     simulation.heal();
+  }
+
+  /** The leader of slot 0 has no location, so it coordinates nothing and reports nothing. */
+  private void enableOneFollower(NodeBackups backups) {
+    String runId = Slots.findRunId(0);
+    waitUntil("slot 0 has a leader", () -> simulation.cluster.findLeader(runId).isPresent());
+    SimulatedNode leader = simulation.cluster.findLeader(runId).orElseThrow();
+    simulation.cluster.enableBackups(
+        simulation.cluster.getNodes().stream()
+            .filter(node -> !node.equals(leader))
+            .findFirst()
+            .orElseThrow(),
+        backups);
+    waitUntil("a status names a node without a location", () -> hasFailure("no backup-location"));
   }
 
   /** The nodes still have the results of the export with sequence number 1 and without a parent. */

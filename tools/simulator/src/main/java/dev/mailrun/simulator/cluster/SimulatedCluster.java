@@ -112,12 +112,15 @@ public final class SimulatedCluster {
   /** Gives all nodes a backup location, and restarts those that are running. */
   public void enableBackups(NodeBackups backups) {
     spareNodes.forEach(node -> node.enableBackups(backups));
-    for (SimulatedNode node : nodes) {
-      node.enableBackups(backups);
-      if (node.getProcess() != null) {
-        node.kill();
-        node.start();
-      }
+    nodes.forEach(node -> enableBackups(node, backups));
+  }
+
+  /** Restarts {@code node} with {@code backups}, if it is running. */
+  public void enableBackups(SimulatedNode node, NodeBackups backups) {
+    node.enableBackups(backups);
+    if (node.getProcess() != null) {
+      node.kill();
+      node.start();
     }
   }
 
