@@ -77,3 +77,46 @@ The inlining limits are within the noise, and were not adopted. My first rule fo
 most windows to be full. With uneven traffic the heap filled as before.
 
 Not measured: handlers that consume the events, latency at a steady rate, TLS, and several brokers.
+
+## What a commit records (0.5.0)
+
+Until 0.4.0 a commit had an offset and the topic's identity. Testers showed that the next owner needs three more facts: which later records were refused,
+which Mailrun cluster has the earlier ones, and whether a former owner may still send. This section replaces the statements above on the wait for the
+offset, on the fence, on the default reference ID and on a full buffer.
+
+| Option for refused records | Result |
+|---|---|
+| The target waits until the offset passes its dead letter (0.4.0) | One blocked record stops every target with a dead letter |
+| List the dead letters in the metadata after they are written | Not built. A crash between the two leaves a record that is both a dead letter and delivered |
+| Read the dead-letter topic at each assignment | Not built. It needs a new right, and a scan without a bound |
+| **Commit the refusal, then write the dead letter** | Chosen. The group's generation fences the commit. Completed ranges merge unless a pending record lies between them, so 1,000 dead letters behind one blocked record take 8 characters |
+
+The list has the highest leader epoch of its records. Without it, the next owner would skip the new records of a truncated log.
+The metadata begins with `mailrun-2;`, because 0.4.0 takes any other text that begins with the cluster's ID for a deleted topic.
+
+| Option for an expelled instance | Result |
+|---|---|
+| A lease that each commit renews | Not built. Commits fail during a classic rebalance, which waits up to 45 s for a dead member, so all instances would stop |
+| **A lease that reading one's own commit renews** | Chosen. The next owner's refusals are final once 10 s of lease and 5 s of request timeout have passed since its first commit. Sends stop while the coordinator is unreachable |
+
+A recovery with `--accept-data-loss` keeps the cluster's ID. I first added the count of banned nodes to the identity, and removed it: it would stop all healthy
+partitions after each recovery.
+
+## A blocked target that fills the buffer (0.5.0)
+
+| Option | Result |
+|---|---|
+| Dead letters after `--wait-timeout` for every cause | Not built. It gives up the promise to retry a refused token and an outage |
+| Payloads in a temporary file | Not built. The count of records stays bounded by the heap, and the disk needs another bound |
+| Move the consumer back | Not built. The healthy targets would wait for each scan |
+| **Evict, and read again with a second consumer** | Chosen. A marker keeps the commits before the evicted records, and no ranges merge across it |
+
+Each blocked target still keeps one record, so about 260,000 blocked targets with records of 260 bytes fill the default buffer.
+
+## A broker that is cut off from the controller (0.5.0)
+
+Asking other brokers for the leader does not work with Kafka's admin client, which chooses the broker itself and caches leaders. A new client for each
+check would cost a TLS and SASL handshake a second. `describeFeatures` can address one broker, needs no right, and returns that broker's offset in the
+metadata log. A broker whose offset stays below one that another has reported is stale.
+
+The throughput was not measured again, because the machine was overloaded.

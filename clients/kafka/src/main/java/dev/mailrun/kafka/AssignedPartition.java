@@ -46,6 +46,7 @@ final class AssignedPartition {
   @Nullable Suspension suspension;
   @Nullable CompletableFuture<Sample> pendingSample;
   boolean isFull;
+  long nextEvictionNanos = System.nanoTime();
 
   /** The Kafka cluster and topic that the position belongs to. */
   String topicIdentity = "";

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.kafka.RefusedOffsets.Refusal;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -25,6 +26,11 @@ final class Backlog {
 
   final Lease lease = new Lease();
 
+  /**
+   * The end of the log while a truncation awaits its new position. No evicted record follows it.
+   */
+  volatile long truncationOffset = Long.MAX_VALUE;
+
   private final RefusedOffsets refusedOffsets = new RefusedOffsets();
   private @Nullable PendingRecord first;
   private @Nullable PendingRecord last;
@@ -36,21 +42,49 @@ final class Backlog {
   /** Appends {@code records}, which are all that need an answer before {@code nextPosition}. */
   synchronized void addRecords(List<PendingRecord> records, OffsetAndMetadata nextPosition) {
     for (PendingRecord record : records) {
-      record.previous = last;
-      if (last == null) {
-        first = record;
-      } else {
-        last.next = record;
-      }
-      last = record;
-      sizeBytes += record.sizeBytes;
+      insertRecord(record, null);
     }
-    recordCount += records.size();
     readPosition = nextPosition;
+  }
+
+  /** Adds and removes records at any offsets, without completing one. */
+  synchronized void applyChanges(TargetRecords.Changes changes) {
+    changes.added().sort(Comparator.comparingLong(added -> added.record.offset()));
+    PendingRecord next = first;
+    for (PendingRecord added : changes.added()) {
+      while (next != null && next.record.offset() < added.record.offset()) {
+        next = next.next;
+      }
+      insertRecord(added, next);
+    }
+    changes.removed().forEach(this::removeRecord);
+  }
+
+  /** Appends {@code record} if {@code next} is null. */
+  private void insertRecord(PendingRecord record, @Nullable PendingRecord next) {
+    record.next = next;
+    record.previous = next == null ? last : next.previous;
+    if (record.previous == null) {
+      first = record;
+    } else {
+      record.previous.next = record;
+    }
+    if (next == null) {
+      last = record;
+    } else {
+      next.previous = record;
+    }
+    sizeBytes += record.sizeBytes;
+    recordCount += record.recordCount;
   }
 
   /** Lets commits pass {@code record}. It is called once for each record. */
   synchronized void completeRecord(PendingRecord record) {
+    refusedOffsets.completeOffset(record.record.offset());
+    removeRecord(record);
+  }
+
+  private void removeRecord(PendingRecord record) {
     if (record.previous == null) {
       first = record.next;
     } else {
@@ -61,11 +95,11 @@ final class Backlog {
     } else {
       record.next.previous = record.previous;
     }
-    refusedOffsets.completeOffset(record.record.offset());
     record.previous = null;
     record.next = null;
     sizeBytes -= record.sizeBytes;
-    if (--recordCount == 0) {
+    recordCount -= record.recordCount;
+    if (recordCount == 0) {
       notifyAll();
     }
   }

@@ -1,6 +1,7 @@
 package dev.mailrun.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.kafka.AssignedPartition.StartPosition;
@@ -45,6 +46,9 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
   private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** An eviction visits all targets of its partition. */
+  private static final long EVICTION_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /** For how long a revoked partition may complete its records, which saves duplicates. */
   private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -203,6 +207,11 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
     } else if (!isFull && partition.isFull && partition.suspension == null) {
       consumer.resume(List.of(partition.id));
     }
+    if (isFull && System.nanoTime() - partition.nextEvictionNanos >= 0) {
+      partition.nextEvictionNanos = System.nanoTime() + EVICTION_INTERVAL_NANOS;
+      var source = new RecordReloader.Source(partition.id, partition.topicIdentity);
+      components.dispatcher().evictRecords(partition.backlog, source);
+    }
     partition.isFull = isFull;
     hasPausedPartition |= isFull || partition.suspension != null;
   }
@@ -264,6 +273,9 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
       return;
     }
     partition.renewLease(sample);
+    if (partition.suspension instanceof AssignedPartition.OutOfRange) {
+      partition.backlog.truncationOffset = sample.endOffset();
+    }
     // The pending records may no longer exist anywhere else, and they precede the new position.
     if (partition.suspension != null
         && partition.backlog.getSizeBytes() == 0
@@ -297,11 +309,11 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
     consumer.seek(id, start.position());
     consumer.resume(List.of(id));
     String message = start.resetMessage();
-    if (message == null) {
-      partition.backlog.addRecords(List.of(), start.position());
-    } else {
-      components.dispatcher().addResetNotice(id, partition.backlog, start.position(), message);
+    if (message != null) {
+      components.dispatcher().addResetNotice(id, partition.backlog, message);
     }
+    partition.backlog.addRecords(List.of(), start.position());
+    partition.backlog.truncationOffset = Long.MAX_VALUE;
     partition.suspension = null;
     partition.isFull = false;
   }

@@ -96,12 +96,24 @@ final class ConnectorProcess {
                 cluster::getIdentity,
                 health,
                 Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
-        while (!stopRequest.isDone()) {
-          try (var inspector = new TopicInspector(kafka, kafkaClusterId);
-              var connector = new Connector(components, inspector)) {
-            connector.forwardTopics(stopRequest::isDone);
-          }
+        try (var _ =
+            new RecordReloader(
+                components, kafkaClusterId, (_, e) -> stopRequest.completeExceptionally(e))) {
+          runConsumers(components, kafkaClusterId, stopRequest);
         }
+      }
+    }
+  }
+
+  private static void runConsumers(
+      Connector.Components components,
+      String kafkaClusterId,
+      CompletableFuture<Boolean> stopRequest)
+      throws InterruptedException {
+    while (!stopRequest.isDone()) {
+      try (var inspector = new TopicInspector(components.kafka(), kafkaClusterId);
+          var connector = new Connector(components, inspector)) {
+        connector.forwardTopics(stopRequest::isDone);
       }
     }
   }

@@ -23,7 +23,7 @@ final class DeletedPartitions {
                 + " pending in this instance's memory only. A new topic is read from its start")
             .formatted(backlog.getReadPosition().offset(), backlog.getRecordCount());
     backlog.endCommits();
-    dispatcher.addResetNotice(id, backlog, backlog.getReadPosition(), message);
+    dispatcher.addResetNotice(id, backlog, message);
   }
 
   boolean hasRecords(TopicPartition id) {

@@ -10,8 +10,11 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.mailrun.kafka.ConnectorMetrics.Outcome;
+import dev.mailrun.kafka.TargetRecords.Changes;
+import dev.mailrun.kafka.TargetRecords.EvictedRange;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HeaderMaps;
@@ -24,9 +27,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,14 +90,18 @@ final class Forwarder {
    */
   record Settings(@Nullable String startWorkflow, Duration waitTimeout) {}
 
-  /** At any time, it waits for exactly one of a window, an answer, a timer, a lease or a commit. */
+  /**
+   * At any time, it waits for exactly one of a window, an answer, a timer, a lease, a commit or a
+   * reload.
+   */
   private static final class TargetQueue {
     final SourcePartition source;
     final String runId;
-    final ArrayDeque<PendingRecord> records = new ArrayDeque<>(1);
+    final TargetRecords all = new TargetRecords();
+    final ArrayDeque<PendingRecord> records = all.sendable;
     int failureCount;
 
-    /** It is null while the queue waits for a timer, a lease or a commit. */
+    /** It is null unless the queue waits for a window or an answer. */
     @Nullable Window window;
 
     /** When the target was first found missing or full, since it last stored an event. */
@@ -100,6 +109,9 @@ final class Forwarder {
 
     /** Whether the last attempt had no answer from a leader. */
     boolean hasTimedOut;
+
+    /** Whether the last attempt failed, and not by an overload, which delays all targets. */
+    boolean isBlocked;
 
     int uncommittedRefusalCount;
 
@@ -113,6 +125,10 @@ final class Forwarder {
     final Backlog backlog;
     final Map<String, TargetQueue> queuesByRunId = new HashMap<>();
     final List<TargetQueue> awaitingLease = new ArrayList<>();
+    final List<TargetQueue> awaitingReload = new ArrayList<>();
+
+    /** It is null until the first eviction. */
+    RecordReloader.@Nullable Source reloadSource;
 
     SourcePartition(Backlog backlog) {
       this.backlog = backlog;
@@ -169,6 +185,7 @@ final class Forwarder {
   private final Health health;
   private final Map<Backlog, SourcePartition> sources = new HashMap<>();
   private final Map<WindowId, Window> windows = new HashMap<>();
+  private final Set<SourcePartition> sourcesToReload = new LinkedHashSet<>();
   private final SplittableRandom random = new SplittableRandom();
   private volatile boolean isSaturated;
 
@@ -211,15 +228,76 @@ final class Forwarder {
         source.queuesByRunId.put(runId, queue);
         newQueues.add(queue);
       }
-      queue.records.add(record);
-      if (queue.window != null) {
-        queue.window.recordCount++;
-      }
+      int previousCount = queue.records.size();
+      queue.all.addRecord(record);
+      updateWindowCount(queue, previousCount);
     }
     newQueues.forEach(this::resumeQueue);
     if (!isSaturated) {
       updateSaturation();
     }
+  }
+
+  private static void updateWindowCount(TargetQueue queue, int previousCount) {
+    if (queue.window != null) {
+      queue.window.recordCount += queue.records.size() - previousCount;
+    }
+  }
+
+  /** After a failure, a batch has only the first record. So no evicted one is in flight. */
+  void evictRecords(Backlog backlog, RecordReloader.Source reloadSource) {
+    SourcePartition source = sources.get(backlog);
+    if (source == null) {
+      return;
+    }
+    source.reloadSource = reloadSource;
+    var changes = new Changes();
+    for (TargetQueue queue : source.queuesByRunId.values()) {
+      int previousCount = queue.records.size();
+      queue.all.evictRecords(queue.isBlocked, changes);
+      updateWindowCount(queue, previousCount);
+    }
+    backlog.applyChanges(changes);
+  }
+
+  /** Returns null if no queue waits for evicted records, or the backlogs have {@code maxBytes}. */
+  RecordReloader.@Nullable Request takeReloadRequest(long maxBytes) {
+    if (sourcesToReload.isEmpty()
+        || sources.keySet().stream().mapToLong(Backlog::getSizeBytes).sum() >= maxBytes) {
+      return null;
+    }
+    SourcePartition source = sourcesToReload.iterator().next();
+    sourcesToReload.remove(source);
+    Map<String, EvictedRange> ranges = new HashMap<>();
+    for (TargetQueue queue : source.awaitingReload) {
+      ranges.put(queue.runId, requireNonNull(queue.all.findEvictedRange()));
+    }
+    source.awaitingReload.clear();
+    return new RecordReloader.Request(source.backlog, requireNonNull(source.reloadSource), ranges);
+  }
+
+  void restoreRecords(RecordReloader.Request request, RecordReloader.Result result) {
+    SourcePartition source = sources.get(request.backlog());
+    if (source == null) {
+      return;
+    }
+    Map<String, List<PendingRecord>> recordsByRunId =
+        result.records().stream()
+            .collect(groupingBy(record -> requireNonNull(record.send).getRunId()));
+    var changes = new Changes();
+    List<TargetQueue> queues = new ArrayList<>();
+    request
+        .rangesByRunId()
+        .forEach(
+            (runId, range) -> {
+              queues.add(requireNonNull(source.queuesByRunId.get(runId)));
+              // An eviction may have extended the range since the request.
+              long nextOffset = Math.min(result.nextOffset(), range.endOffset());
+              List<PendingRecord> records = recordsByRunId.getOrDefault(runId, List.of());
+              queues.getLast().all.restoreRecords(records, nextOffset, changes);
+            });
+    source.backlog.applyChanges(changes);
+    queues.forEach(this::resumeQueue);
   }
 
   /**
@@ -244,7 +322,7 @@ final class Forwarder {
 
   /** Frees the records of a revoked {@code backlog}. */
   void removeBacklog(Backlog backlog) {
-    sources.remove(backlog);
+    sourcesToReload.remove(sources.remove(backlog));
     for (Window window : windows.values()) {
       for (TargetQueue queue : window.readyQueues) {
         window.recordCount -= queue.source.backlog == backlog ? queue.records.size() : 0;
@@ -254,8 +332,15 @@ final class Forwarder {
   }
 
   private void resumeQueue(TargetQueue queue) {
-    if (queue.records.isEmpty() || queue.source.backlog.isRevoked()) {
-      queue.source.queuesByRunId.remove(queue.runId);
+    SourcePartition source = queue.source;
+    if (source.backlog.isRevoked()
+        || (queue.records.isEmpty() && queue.all.findEvictedRange() == null)) {
+      source.queuesByRunId.remove(queue.runId);
+      return;
+    }
+    if (queue.records.isEmpty()) {
+      source.awaitingReload.add(queue);
+      sourcesToReload.add(source);
       return;
     }
     var windowId = new WindowId(cluster.getPartitionIndex(queue.runId), queue.hasTimedOut);
@@ -378,6 +463,7 @@ final class Forwarder {
     // Until then, a former owner could still deliver a record that this attempt finds refused.
     boolean isExclusive = queue.source.backlog.lease.isExclusive(startNanos);
     queue.hasTimedOut = false;
+    queue.isBlocked = false;
     long delayNanos = 0;
     for (int index = 0; index < results.size(); index++) {
       CommandResult result = results.get(index);
@@ -434,6 +520,7 @@ final class Forwarder {
       TargetQueue queue, CommandResult result, int queuedCount, boolean isExclusive) {
     ResultCode code = result.getCode();
     queue.hasTimedOut = code == RESULT_CODE_UNAVAILABLE || code == RESULT_CODE_UNKNOWN;
+    queue.isBlocked = code != RESULT_CODE_OVERLOADED;
     long backoffNanos =
         Math.min(MIN_BACKOFF_NANOS << Math.min(queue.failureCount++, 16), MAX_BACKOFF_NANOS);
     long delayNanos = random.nextLong(backoffNanos / 2, backoffNanos);
@@ -467,7 +554,8 @@ final class Forwarder {
    */
   private void refuseRecords(TargetQueue queue, CommandResult result, int recordCount) {
     refuseFirstRecord(queue, result);
-    for (int index = 1; index < recordCount && !queue.records.element().isInDoubt; index++) {
+    int refusedCount = Math.min(recordCount - 1, queue.records.size());
+    for (int index = 0; index < refusedCount && !queue.records.element().isInDoubt; index++) {
       refuseFirstRecord(queue, result);
     }
   }

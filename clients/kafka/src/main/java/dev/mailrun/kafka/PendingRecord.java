@@ -3,6 +3,7 @@ package dev.mailrun.kafka;
 import dev.mailrun.protocol.Command;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
 
 /** A record that has been read, and is neither in Mailrun nor in the dead-letter topic yet. */
@@ -20,6 +21,12 @@ final class PendingRecord {
 
   final long sizeBytes;
 
+  /** Whether it stands for evicted records, none of which precedes it. */
+  final boolean isMarker;
+
+  /** It is 1 except in a marker. */
+  final int recordCount;
+
   /** Whether an attempt had an unknown outcome. The forwarder's loop owns it. */
   boolean isInDoubt;
 
@@ -28,6 +35,17 @@ final class PendingRecord {
   @Nullable PendingRecord next;
 
   PendingRecord(Backlog backlog, ConsumerRecord<byte[], byte[]> record, @Nullable Command send) {
+    this(backlog, record, send, false, 1);
+  }
+
+  private PendingRecord(
+      Backlog backlog,
+      ConsumerRecord<byte[], byte[]> record,
+      @Nullable Command send,
+      boolean isMarker,
+      int recordCount) {
+    this.isMarker = isMarker;
+    this.recordCount = recordCount;
     this.backlog = backlog;
     this.record = record;
     this.send = send;
@@ -36,6 +54,24 @@ final class PendingRecord {
       byteCount += HEADER_OVERHEAD_BYTES + header.key().length() + getLength(header.value());
     }
     sizeBytes = byteCount;
+  }
+
+  /** Returns a marker with the position of this record, and without its contents. */
+  PendingRecord createMarker(int evictedCount) {
+    var position =
+        new ConsumerRecord<byte[], byte[]>(
+            record.topic(),
+            record.partition(),
+            record.offset(),
+            record.timestamp(),
+            record.timestampType(),
+            0,
+            0,
+            null,
+            null,
+            new RecordHeaders(),
+            record.leaderEpoch());
+    return new PendingRecord(backlog, position, null, true, evictedCount);
   }
 
   private static long getLength(byte @Nullable [] bytes) {

@@ -76,14 +76,21 @@ record RecordDispatcher(
     return position.offset() == next.offset();
   }
 
-  /** Writes the dead letter {@code offset_reset}, which precedes any commit of {@code next}. */
-  void addResetNotice(TopicPartition id, Backlog backlog, OffsetAndMetadata next, String message) {
+  /** Writes the dead letter {@code offset_reset}, which precedes any further commit. */
+  void addResetNotice(TopicPartition id, Backlog backlog, String message) {
     LOG.error("{}: {}", id, message);
     metrics.countOffsetReset();
     var record = new ConsumerRecord<byte[], byte[]>(id.topic(), id.partition(), -1, null, null);
     var notice = new PendingRecord(backlog, record, null);
-    backlog.addRecords(List.of(notice), next);
+    var changes = new TargetRecords.Changes();
+    changes.added().add(notice);
+    backlog.applyChanges(changes);
     deadLetters.writeDeadLetter(notice, "offset_reset", message);
+  }
+
+  /** Makes room in {@code backlog} for the targets that are not blocked. */
+  void evictRecords(Backlog backlog, RecordReloader.Source source) {
+    loop.execute(() -> forwarder.evictRecords(backlog, source));
   }
 
   /** Ends the attempts for the records of {@code backlog}, and frees them. */

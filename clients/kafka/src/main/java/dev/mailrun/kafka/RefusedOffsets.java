@@ -116,11 +116,12 @@ final class RefusedOffsets {
   }
 
   /**
-   * Drops the ranges before {@code completedOffset}, and merges completed ones unless a pending or
-   * unread record lies between them. {@code first} is the first pending record.
+   * Drops the ranges before {@code completedOffset}, and merges completed ones unless a pending,
+   * evicted or unread record lies between them. {@code first} is the first pending record.
    */
   void compactRanges(long completedOffset, @Nullable PendingRecord first, long readOffset) {
     PendingRecord pending = first;
+    boolean followsMarker = false;
     Map.Entry<Long, Range> previous = null;
     for (Map.Entry<Long, Range> entry : new TreeMap<>(rangesByStart).entrySet()) {
       long startOffset = entry.getKey();
@@ -128,16 +129,20 @@ final class RefusedOffsets {
       boolean followsPending = false;
       for (; pending != null && pending.record.offset() < startOffset; pending = pending.next) {
         followsPending = true;
+        followsMarker |= pending.isMarker;
       }
       if (range.endOffset() <= completedOffset) {
         rangesByStart.remove(startOffset);
       } else if (range.code() != null) {
         previous = null;
-      } else if (previous == null || followsPending || startOffset > readOffset) {
-        previous = entry;
-      } else {
+      } else if (previous != null
+          && (startOffset == previous.getValue().endOffset()
+              || (!followsPending && !followsMarker && startOffset <= readOffset))) {
         rangesByStart.remove(startOffset);
+        previous = Map.entry(previous.getKey(), range);
         rangesByStart.put(previous.getKey(), range);
+      } else {
+        previous = entry;
       }
     }
   }

@@ -557,6 +557,37 @@ class ConnectorTest {
   }
 
   @Test
+  void aBlockedTargetWhoseRecordsExceedTheBufferHoldsUpNoOther() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    client.start("healthy", "w", null);
+    // The records take 120 MB, and the buffer has 24 MB.
+    int recordCount = 2_000;
+    try (var producer = broker.createProducer(Map.of("compression.type", "zstd"))) {
+      for (int index = 0; index < recordCount; index++) {
+        var record = new ProducerRecord<>(topic, "evicted", "1");
+        record.headers().add("padding", new byte[60_000]);
+        var _ = producer.send(record);
+      }
+    }
+    produce("healthy", "1");
+
+    var connector =
+        startConnector(
+            List.of("-Xmx96m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+            "--run-id={key} --event-name=scan --wait-timeout=PT1H");
+    waitUntil("the healthy run is served", () -> !readPayloads("healthy").isEmpty());
+    waitUntil(
+        "the lag has the evicted records",
+        () -> connector.status().readValues("mailrun_kafka_lag_records").sum() == recordCount);
+    assertThat(readCommittedOffset()).isZero();
+
+    client.start("evicted", "w", null);
+    broker.waitUntilCommitted(topic);
+    assertThat(client.listEvents("evicted").map(event -> event.referenceId().split(":", -1)[2]))
+        .isEqualTo(IntStream.range(0, recordCount).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
   void theNextOwnerSkipsADeadLetterBehindABlockedRecord() throws Exception {
     broker.createTopic(topic, 1, Map.of());
     setMaxDeadLetterBytes(2_000);

@@ -20,6 +20,7 @@ import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -142,18 +144,42 @@ class ForwarderTest {
     void readRecords(List<String> runIds) {
       List<PendingRecord> records = new ArrayList<>();
       for (String runId : runIds) {
-        var send = SendEvent.newBuilder().setReferenceId(Integer.toString(nextOffset));
-        if (runId.startsWith("key")) {
-          send.setKey(KeyAddress.getDefaultInstance());
-        }
-        records.add(
-            new PendingRecord(
-                backlog,
-                new ConsumerRecord<>("t", 0, nextOffset++, null, null),
-                Command.newBuilder().setRunId(runId).setSend(send).build()));
+        records.add(createRecord(nextOffset++, runId));
       }
       backlog.addRecords(records, new OffsetAndMetadata(nextOffset));
       forwarder.addRecords(backlog, records);
+    }
+
+    PendingRecord createRecord(int offset, String runId) {
+      var send = SendEvent.newBuilder().setReferenceId(Integer.toString(offset));
+      if (runId.startsWith("key")) {
+        send.setKey(KeyAddress.getDefaultInstance());
+      }
+      return new PendingRecord(
+          backlog,
+          new ConsumerRecord<>("t", 0, offset, null, null),
+          Command.newBuilder().setRunId(runId).setSend(send).build());
+    }
+
+    /** Serves a request of the forwarder after a delay, with a random number of offsets. */
+    void reloadRecords(List<String> runIds) {
+      RecordReloader.Request request = forwarder.takeReloadRequest(Long.MAX_VALUE);
+      if (request == null) {
+        return;
+      }
+      var ranges = request.rangesByRunId();
+      long startOffset =
+          ranges.values().stream().mapToLong(range -> range.startOffset()).min().orElseThrow();
+      int endOffset = (int) Math.min(startOffset + random.nextInt(400), runIds.size());
+      List<PendingRecord> records = new ArrayList<>();
+      for (int offset = (int) startOffset; offset < endOffset; offset++) {
+        var range = ranges.get(runIds.get(offset));
+        if (range != null && offset >= range.startOffset() && offset < range.endOffset()) {
+          records.add(createRecord(offset, runIds.get(offset)));
+        }
+      }
+      var result = new RecordReloader.Result(records, endOffset);
+      loop.schedule(random.nextLong(300_000_000), () -> forwarder.restoreRecords(request, result));
     }
 
     int getCompletedOffset() {
@@ -194,6 +220,78 @@ class ForwarderTest {
     assertThat(mailboxes.values().stream().mapToInt(Set::size).sum()).isEqualTo(runIds.size());
     mailboxes.values().forEach(mailbox -> assertThat(List.copyOf(mailbox)).isSorted());
     assertThat(deadLetters).isEmpty();
+  }
+
+  @RepeatedTest(20)
+  void evictionsNeitherSkipNorReorderARecord(RepetitionInfo repetition) {
+    random = new SplittableRandom(repetition.getCurrentRepetition());
+    List<String> runIds = random.ints(2_000, 0, 5).mapToObj(index -> "run-" + index).toList();
+    responder =
+        _ ->
+            switch (random.nextInt(40)) {
+              case 0, 1, 2 -> TRANSIENT_CODES.get(random.nextInt(TRANSIENT_CODES.size()));
+              case 3 -> RESULT_CODE_EVENT_CLOSED;
+              default -> RESULT_CODE_ACCEPTED;
+            };
+    var instance = new Instance();
+    Set<Integer> deadOffsets = new LinkedHashSet<>();
+    int evictionCount = 0;
+    for (int step = 0; step < 3_000; step++) {
+      int endOffset = Math.min(instance.nextOffset + random.nextInt(40), runIds.size());
+      instance.readRecords(runIds.subList(instance.nextOffset, endOffset));
+      long sizeBytes = instance.backlog.getSizeBytes();
+      instance.forwarder.evictRecords(
+          instance.backlog, new RecordReloader.Source(new TopicPartition("t", 0), ""));
+      evictionCount += instance.backlog.getSizeBytes() < sizeBytes ? 1 : 0;
+      instance.reloadRecords(runIds);
+      instance.commitBacklog();
+      for (PendingRecord deadLetter : deadLetters) {
+        assertThat(deadOffsets.add((int) deadLetter.record.offset())).isTrue();
+        instance.backlog.completeRecord(deadLetter);
+      }
+      deadLetters.clear();
+      if (step % 10 == 0) {
+        var next = new Backlog();
+        next.inheritRefusedOffsets(instance.backlog.createCheckpoint(4_096).refusedOffsets());
+        int completedOffset = instance.getCompletedOffset();
+        for (int offset = 0; offset < instance.nextOffset; offset++) {
+          var range = next.findRefusedRange(new ConsumerRecord<>("t", 0, offset, null, null));
+          if (offset < completedOffset || (range != null && range.code() == null)) {
+            Set<Integer> mailbox = mailboxes.get(runIds.get(offset));
+            assertThat(mailbox.contains(offset) != deadOffsets.contains(offset)).isTrue();
+          }
+        }
+        if (completedOffset == runIds.size()) {
+          break;
+        }
+      }
+    }
+
+    assertThat(evictionCount).isPositive();
+    assertThat(instance.getCompletedOffset()).isEqualTo(runIds.size());
+    assertThat(instance.backlog.getSizeBytes()).isZero();
+    assertThat(instance.backlog.getRecordCount()).isZero();
+    mailboxes.values().forEach(mailbox -> assertThat(List.copyOf(mailbox)).isSorted());
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason =
+          "A request goes on behind event_closed; see journal/bugs/connectors-03-refused-record-overtaken.md",
+      messagePattern = "not sorted")
+  void aCrashBeforeTheCommitOfEventClosedKeepsTheOrder() {
+    responder =
+        send ->
+            send.getSend().getReferenceId().equals("0")
+                ? RESULT_CODE_EVENT_CLOSED
+                : RESULT_CODE_ACCEPTED;
+    new Instance().readRecords(List.of("run", "run"));
+    advanceMillis(100);
+
+    responder = _ -> RESULT_CODE_ACCEPTED;
+    new Instance().readRecords(List.of("run", "run"));
+    advanceMillis(100);
+    assertThat(List.copyOf(mailboxes.get("run"))).isSorted();
   }
 
   @Test

@@ -1,0 +1,105 @@
+package dev.mailrun.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending records of one Kafka partition for one target, in order. When the buffer is full,
+ * those behind a blocked one are evicted, and later read from Kafka again. The loop owns it.
+ */
+final class TargetRecords {
+  /**
+   * The target's records from {@code startOffset} to before {@code endOffset} are evicted.
+   *
+   * @param maxLeaderEpoch a record with a higher one has replaced a truncated one
+   */
+  record EvictedRange(long startOffset, long endOffset, int maxLeaderEpoch) {}
+
+  /** What to add to a backlog and to remove from it, in one step. */
+  record Changes(List<PendingRecord> added, List<PendingRecord> removed) {
+    Changes() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  /** {@code marker} keeps the commits before {@code range}, which {@code following} follows. */
+  private record Gap(EvictedRange range, PendingRecord marker, List<PendingRecord> following) {}
+
+  /** The records that precede all evicted ones. */
+  final ArrayDeque<PendingRecord> sendable = new ArrayDeque<>(1);
+
+  private @Nullable Gap gap;
+
+  void addRecord(PendingRecord record) {
+    if (gap == null) {
+      sendable.add(record);
+    } else {
+      gap.following().add(record);
+    }
+  }
+
+  @Nullable EvictedRange findEvictedRange() {
+    return gap == null ? null : gap.range();
+  }
+
+  /**
+   * Evicts the records that follow evicted ones. If {@code isBlocked}, it also evicts the sendable
+   * ones, except for the first and those in doubt.
+   */
+  void evictRecords(boolean isBlocked, Changes changes) {
+    var preceding = new ArrayDeque<PendingRecord>(0);
+    while (isBlocked && sendable.size() > 1 && !sendable.getLast().isInDoubt) {
+      preceding.addFirst(sendable.removeLast());
+    }
+    Gap old = gap;
+    List<PendingRecord> following = old == null ? List.of() : old.following();
+    if (preceding.isEmpty() && following.isEmpty()) {
+      return;
+    }
+    changes.removed().addAll(preceding);
+    changes.removed().addAll(following);
+    int recordCount = preceding.size() + following.size();
+    if (old != null) {
+      changes.removed().add(old.marker());
+      recordCount += old.marker().recordCount;
+    }
+    PendingRecord first = preceding.isEmpty() ? requireNonNull(old).marker() : preceding.getFirst();
+    long startOffset =
+        preceding.isEmpty() ? requireNonNull(old).range().startOffset() : first.record.offset();
+    EvictedRange range;
+    if (old != null && following.isEmpty()) {
+      range = new EvictedRange(startOffset, old.range().endOffset(), old.range().maxLeaderEpoch());
+    } else {
+      var last = (following.isEmpty() ? preceding.getLast() : following.getLast()).record;
+      range = new EvictedRange(startOffset, last.offset() + 1, last.leaderEpoch().orElse(-1));
+    }
+    gap = new Gap(range, first.createMarker(recordCount), new ArrayList<>());
+    changes.added().add(gap.marker());
+  }
+
+  /** {@code records} are all the evicted ones before {@code nextOffset} that still exist. */
+  void restoreRecords(List<PendingRecord> records, long nextOffset, Changes changes) {
+    Gap old = requireNonNull(gap);
+    EvictedRange range = old.range();
+    sendable.addAll(records);
+    changes.added().addAll(records);
+    changes.removed().add(old.marker());
+    if (nextOffset >= range.endOffset()) {
+      sendable.addAll(old.following());
+      gap = null;
+      return;
+    }
+    long startOffset = Math.max(range.startOffset(), nextOffset);
+    PendingRecord previous = records.isEmpty() ? old.marker() : records.getLast();
+    gap =
+        new Gap(
+            new EvictedRange(startOffset, range.endOffset(), range.maxLeaderEpoch()),
+            previous.createMarker(Math.max(old.marker().recordCount - records.size(), 1)),
+            old.following());
+    changes.added().add(gap.marker());
+  }
+}
