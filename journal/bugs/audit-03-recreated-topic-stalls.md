@@ -9,7 +9,6 @@
 **Fix:** No commit is made for another identity, and the admin client reads the committed offsets. A partition whose records are not read for 15 s
 fails `/health`, and the consumer is replaced unless the partition was paused.
 
-**Test:** `PartitionStateTest.detectsAStallButNotAWaitForOtherPartitions` covers the detection. No test of the project raises a leader epoch before
-the re-creation; the tester's script does, and passes.
+**Test:** `ConnectorTest.readsARecreatedTopicWhoseLeaderEpochIsLower` and `PartitionStateTest.detectsAStallButNotAWaitForOtherPartitions`.
 
 **Cost:** One more request for offsets, and one for the commits, each second.

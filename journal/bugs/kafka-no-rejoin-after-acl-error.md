@@ -8,6 +8,6 @@
 
 **Fix:** A consumer that has failed and has no partition is replaced. So is one that fails while its polled records are being admitted.
 
-**Test:** Only the tester's script, which passes. The project's broker has no authorizer.
+**Test:** `ConnectorTest.rejoinsItsGroupAfterAnAuthorizationError`.
 
 **Cost:** None.

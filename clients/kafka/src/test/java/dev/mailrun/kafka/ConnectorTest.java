@@ -34,7 +34,14 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -645,6 +652,57 @@ class ConnectorTest {
     waitUntil("the health fails", () -> connector.status().readHealth().startsWith("503"));
     client.start("orphan", "w", null);
     waitUntil("the pending record arrives", () -> readPayloads("orphan").equals(List.of("1")));
+  }
+
+  @Test
+  @ResourceLock("servers")
+  void readsARecreatedTopicWhoseLeaderEpochIsLower() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    broker.process.restart();
+    broker.process.waitUntilListening(broker.address);
+    client.start("epochs", "w", null);
+    produce("epochs-late", "1", "epochs", "1");
+    assertThat(broker.readRecords(topic).getFirst().leaderEpoch().orElseThrow()).isPositive();
+    var connector = startConnector("--run-id={key} --event-name=scan --wait-timeout=PT1H");
+    waitUntil("both records are read", () -> !readPayloads("epochs").isEmpty());
+
+    connector.process().sendSignal("STOP");
+    broker.admin.deleteTopics(List.of(topic)).all().get();
+    broker.createTopic(topic, 1, Map.of());
+    produce("epochs", "2");
+    connector.process().sendSignal("CONT");
+    waitUntil("the notice", () -> readDeadLetterHeaders("mailrun-reason").contains("offset_reset"));
+    client.start("epochs-late", "w", null);
+    waitUntil("the new topic is read", () -> readPayloads("epochs").equals(List.of("1", "2")));
+    assertThat(readPayloads("epochs-late")).containsExactly("1");
+  }
+
+  @Test
+  void rejoinsItsGroupAfterAnAuthorizationError() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    var denial =
+        new AclBinding(
+            new ResourcePattern(ResourceType.GROUP, topic, PatternType.LITERAL),
+            new AccessControlEntry("User:mailrun", "*", AclOperation.READ, AclPermissionType.DENY));
+    broker.admin.createAcls(List.of(denial)).all().get();
+    String properties =
+        writeProperties(
+            """
+            group.protocol=consumer
+            security.protocol=SASL_PLAINTEXT
+            sasl.mechanism=PLAIN
+            sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required \\
+              username="mailrun" password="secret";
+            """);
+    var connector =
+        startConnector(WITH_START + properties + " --bootstrap-servers=" + broker.saslAddress);
+    waitUntil(
+        "the consumer has failed",
+        () -> connector.process().readLog().contains("Cannot read from Kafka"));
+
+    broker.admin.deleteAcls(List.of(denial.toFilter())).all().get();
+    produce("rejoined", "1");
+    waitUntil("the record arrives", () -> !readPayloads("rejoined").isEmpty());
   }
 
   @Test
