@@ -51,13 +51,7 @@ final class ResetPlan {
   static ResetPlan planReset(Run run, ResetRun request, LogContext context) throws Refusal {
     checkState(run, request);
     var tail = new HistoryTail(run.history);
-    ResetPlan plan =
-        request.hasPosition()
-            ? planAtPosition(tail, request.getPosition(), context)
-            : planAtFailedStep(tail, context);
-    if (plan == null) {
-      throw new Refusal("No step of the run has failed, so position is required");
-    }
+    ResetPlan plan = planRequest(tail, request, context);
     plan.withdrawal = Withdrawal.prepare(run, HistoryTail.MAX_ITEM_COUNT);
     if (plan.withdrawal == null) {
       throw new Refusal(
@@ -72,6 +66,13 @@ final class ResetPlan {
   /** Plans the reset of a parked run. */
   static ResetPlan planRewind(Run run, ResetRun request, LogContext context) throws Refusal {
     var tail = new HistoryTail(run.history);
+    ResetPlan plan = planRequest(tail, request, context);
+    plan.completeAndCheck(run, request, plan.findDiscardedEffect(), context);
+    return plan;
+  }
+
+  private static ResetPlan planRequest(HistoryTail tail, ResetRun request, LogContext context)
+      throws Refusal {
     ResetPlan plan =
         request.hasPosition()
             ? planAtPosition(tail, request.getPosition(), context)
@@ -79,7 +80,6 @@ final class ResetPlan {
     if (plan == null) {
       throw new Refusal("No step of the run has failed, so position is required");
     }
-    plan.completeAndCheck(run, request, plan.findDiscardedEffect(), context);
     return plan;
   }
 
