@@ -64,3 +64,18 @@ A node that runs without a state directory has no such trace, and serves as befo
 
 A process reads the object before it first replaces it, so an outage of the location at the start only delays the contradiction. An unconfirmed disk waits one more
 `disk-verification-timeout` for the answer. Waiting for the store's own timeouts would have let a silent S3 endpoint stop a rebooted cluster for minutes.
+
+## Seeds
+
+| Build | Seeds | Failures |
+|---|---|---|
+| The commit rule alone | 1,500 of the default rotation | None |
+| With the wait of rebooted quorums | 1,500 of the rotation, and 100 of each of eight disk scenarios | `corrected-clocks` 2091, described above |
+| With the backup location | 900 of all scenarios | None |
+| Final | 1,500 of the rotation, and 400 each of `storm`, `suspended-survivor`, `stopped-clocks`, `corrected-clocks` and `ended-lag` | None |
+| Final | 40 of `mixed-speeds`, from 7102 | 4, and also 7101, each with 25 to 31 leader changes where the limit is 24 |
+
+That failure of `mixed-speeds` was open in 0.4.0, at 1 of 22 and 1 of about 70 seeds. The rate may have risen: 7101 and 7111 pass on 0.4.0, although any change of timing shifts the seeds.
+The simulator gives every node a state disk, so a slow core now handles a second answer and a second completion for each batch. I did not trace whether that is the cause.
+
+The pinned seed of `no-worker-path`, 42006712, no longer fails, because its timing has shifted. Its bug is not fixed, and 2,500 further seeds did not show it.
