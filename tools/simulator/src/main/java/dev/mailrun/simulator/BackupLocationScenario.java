@@ -43,6 +43,7 @@ final class BackupLocationScenario {
   private final SimulatedObjectStore directView;
   private final BackupChecker checker;
   private final Set<String> reportedFailures = new HashSet<>();
+  private boolean checksPublications;
   private Fault fault = Fault.NONE;
 
   private BackupLocationScenario(Simulation simulation) {
@@ -74,6 +75,7 @@ final class BackupLocationScenario {
     simulation.cluster.enableBackups(backups);
     simulation.createWorkloads().planMixed(6);
     simulation.scheduler.runFor(Duration.ofSeconds(3));
+    waitForBackup();
     replaceLocationAfterItsFirstBackup();
     damageChunks(/* deletesChunks= */ true);
     damageChunks(/* deletesChunks= */ false);
@@ -99,12 +101,21 @@ final class BackupLocationScenario {
 
   /** The nodes still have the results of the export with sequence number 1 and without a parent. */
   private void replaceLocationAfterItsFirstBackup() throws IOException {
+    // The verification would soon unlist a backup without its chunks.
+    store.addWriteListener(
+        name -> {
+          if (checksPublications && BackupName.parse(name) != null) {
+            checker.listRestorable().forEach(checker::checkBackup);
+          }
+        });
+    checksPublications = true;
     for (int count = 0; count < 2; count++) {
+      // No export is running, whose manifest could follow the deletion of its checked chunks.
       directView.deleteObjects(listObjects("manifests"));
       directView.deleteObjects(listObjects("data"));
       waitUntil("the empty location has a backup", () -> !checker.listRestorable().isEmpty());
-      checker.listRestorable().forEach(checker::checkBackup);
     }
+    checksPublications = false;
   }
 
   private void damageChunks(boolean deletesChunks) throws IOException {

@@ -603,11 +603,12 @@ class ArchiveStoreTest {
   void scrubWithoutSpaceDoesNotPreventExpiry(int keptRowCount) {
     writeRuns(0, 2_000);
     flushUntilIdle();
-    writeRuns(0, 1);
-    flushUntilIdle();
+    // Each file has a replaced row, so the scrub needs them all.
+    IntStream.range(0, 100).forEach(index -> writeRuns(20 * index, 1));
+    store.flush();
+    store.beginScrub();
     long fullBytes = sumFileBytes();
     disk.setCapacityBytes(fullBytes + fullBytes / 100);
-    store.beginScrub();
     IntStream.range(0, 100).forEach(_ -> store.flush());
     assertThat(store.isScrubbing()).isTrue();
 
