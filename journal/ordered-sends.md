@@ -99,3 +99,10 @@ and the load generator is one. So it needs an option, `independentSends()`.
 What remains: a stream with duplicates contains calls that look like repetitions. A duplicate of F ended the block in 0.4.0 too. A duplicate of G would
 newly have done so, so skipping F waits for the old 100 ms after F's delivery. Thus no caller is worse off than in 0.4.0, and the order of a
 stream without duplicates depends on no time.
+
+### Two callers, one run
+
+A tester broke that within minutes: a second thread's payment was refused behind a failed scan, and its retry counted as the skip. 117 scans then
+passed the failed ones. So each thread now also has a block of its own, at its first failed or refused send. Only that send's repetition, from any
+thread, or that thread's own skip ends it. The block for all threads stays, for a pipeline that moves between the threads of an executor.
+An explicit pipeline object would be exact, but no existing program has one.

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * failure blocks the run until a call shows that: a repetition of the failed send, or of one that
  * was refused behind it. Time alone never ends the block. A blocking send needs none, because its
  * caller has the result before its next call.
+ *
+ * <p>There are two kinds of block. One applies to all threads, because a caller may move between
+ * them. Another caller's retry can end it, so each thread also has its own first failure.
  *
  * <p>Each send is registered on its caller's thread, and started later on the client's loop, in the
  * same order. See journal/ordered-sends.md.
@@ -34,19 +38,23 @@ public final class SendOrder {
    */
   static final long MIN_SKIP_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final long ALL_THREADS = -1;
+
   /** The position of one send among the calls of the client. */
   public static final class Ticket {
     private final String runId;
     private final String referenceId;
     private final long callNumber;
+    private final long threadId;
     private final boolean isPipelined;
     private @Nullable CommandResult refusal;
     private volatile OptionalLong deliveryNanos = OptionalLong.empty();
 
-    private Ticket(Command send, long callNumber, boolean isPipelined) {
+    private Ticket(Command send, long callNumber, long threadId, boolean isPipelined) {
       this.runId = send.getRunId();
       this.referenceId = send.getSend().getReferenceId();
       this.callNumber = callNumber;
+      this.threadId = threadId;
       this.isPipelined = isPipelined;
     }
 
@@ -73,10 +81,15 @@ public final class SendOrder {
     }
   }
 
+  private record BlockKey(String runId, long threadId) {}
+
+  private record SendKey(String runId, String referenceId) {}
+
   private record RefusedSend(long failedCallNumber, String referenceId) {}
 
   // Guarded by this.
-  private final SequencedMap<String, Failure> blocksByRunId = new LinkedHashMap<>();
+  private final SequencedMap<BlockKey, Failure> blocks = new LinkedHashMap<>();
+  private final SequencedMap<SendKey, Failure> threadBlocksBySend = new LinkedHashMap<>();
   private final SequencedSet<RefusedSend> refusedSends = new LinkedHashSet<>();
   private long lastCallNumber;
 
@@ -89,21 +102,36 @@ public final class SendOrder {
    * @param isPipelined whether the caller may send again without having seen the result
    */
   public synchronized Ticket registerSend(Command send, boolean isPipelined, long nowNanos) {
-    var ticket = new Ticket(send, ++lastCallNumber, isPipelined);
-    Failure block = blocksByRunId.get(ticket.runId);
-    if (block == null) {
+    var ticket = new Ticket(send, ++lastCallNumber, Thread.currentThread().threadId(), isPipelined);
+    if (blocks.isEmpty()) {
       return ticket;
     }
-    Ticket failed = block.ticket();
-    if (failed.referenceId.equals(ticket.referenceId)
-        || (failed.maySkip(nowNanos)
-            && refusedSends.contains(new RefusedSend(failed.callNumber, ticket.referenceId)))) {
-      blocksByRunId.remove(ticket.runId);
-    } else {
-      recordRefusalBehind(ticket);
-      ticket.refusal = block.refusalBehind();
+    List<BlockKey> keys = listBlockKeys(ticket);
+    Failure repeated = threadBlocksBySend.remove(new SendKey(ticket.runId, ticket.referenceId));
+    if (repeated != null) {
+      blocks.remove(new BlockKey(ticket.runId, repeated.ticket().threadId), repeated);
     }
+    for (BlockKey key : keys) {
+      Failure block = blocks.get(key);
+      if (block != null && !endsBlock(ticket, block.ticket(), nowNanos)) {
+        ticket.refusal = block.refusalBehind();
+        recordRefusalBehind(ticket, block.refusalBehind());
+        return ticket;
+      }
+    }
+    keys.forEach(blocks::remove);
     return ticket;
+  }
+
+  private static List<BlockKey> listBlockKeys(Ticket ticket) {
+    return List.of(
+        new BlockKey(ticket.runId, ALL_THREADS), new BlockKey(ticket.runId, ticket.threadId));
+  }
+
+  private boolean endsBlock(Ticket ticket, Ticket failed, long nowNanos) {
+    return failed.referenceId.equals(ticket.referenceId)
+        || (failed.maySkip(nowNanos)
+            && refusedSends.contains(new RefusedSend(failed.callNumber, ticket.referenceId)));
   }
 
   /** Records, on any thread, the retryable refusal of the send that was registered last. */
@@ -123,7 +151,7 @@ public final class SendOrder {
     if (failure == null) {
       return ticket.refusal;
     }
-    recordRefusalBehind(ticket);
+    recordRefusalBehind(ticket, failure.refusalBehind());
     return failure.refusalBehind();
   }
 
@@ -135,7 +163,7 @@ public final class SendOrder {
     if (ticket.isPipelined && findFailureBefore(ticket) == null) {
       recentFailuresByRunId.putLast(ticket.runId, blockRun(ticket, result));
     } else {
-      recordRefusalBehind(ticket);
+      recordRefusalBehind(ticket, result);
     }
   }
 
@@ -144,27 +172,56 @@ public final class SendOrder {
     return failure != null && failure.covers(ticket) ? failure : null;
   }
 
-  /** The earliest call holds the block, since the caller repeats from there. */
   private synchronized Failure blockRun(Ticket ticket, CommandResult result) {
-    String reason = "The earlier send \"" + ticket.referenceId + "\" failed; repeat it first. ";
-    var failure = new Failure(ticket, lastCallNumber, createRefusal(result, reason));
-    Failure block = blocksByRunId.get(ticket.runId);
-    if (block == null || ticket.callNumber < block.ticket().callNumber) {
-      blocksByRunId.putLast(ticket.runId, failure);
-      if (blocksByRunId.size() > MAX_ENTRY_COUNT) {
-        blocksByRunId.pollFirstEntry();
-      }
-    }
+    Failure failure = createFailure(ticket, result);
+    listBlockKeys(ticket).forEach(key -> addBlock(key, failure));
     return failure;
   }
 
-  private synchronized void recordRefusalBehind(Ticket ticket) {
-    Failure block = blocksByRunId.get(ticket.runId);
-    if (block != null && block.ticket().callNumber < ticket.callNumber) {
-      refusedSends.addLast(new RefusedSend(block.ticket().callNumber, ticket.referenceId));
-      if (refusedSends.size() > MAX_ENTRY_COUNT) {
-        refusedSends.removeFirst();
+  private Failure createFailure(Ticket ticket, CommandResult result) {
+    String reason = "The earlier send \"" + ticket.referenceId + "\" failed; repeat it first. ";
+    return new Failure(ticket, lastCallNumber, createRefusal(result, reason));
+  }
+
+  /** The earliest call holds the block, since the caller repeats from there. */
+  private void addBlock(BlockKey key, Failure failure) {
+    Ticket ticket = failure.ticket();
+    Failure block = blocks.get(key);
+    if (block == null || ticket.callNumber < block.ticket().callNumber) {
+      blocks.putLast(key, failure);
+      limitSize(blocks.sequencedKeySet());
+      if (key.threadId() != ALL_THREADS) {
+        threadBlocksBySend.putLast(new SendKey(ticket.runId, ticket.referenceId), failure);
+        limitSize(threadBlocksBySend.sequencedKeySet());
       }
+    }
+  }
+
+  private synchronized void recordRefusalBehind(Ticket ticket, CommandResult refusal) {
+    boolean isBlocked = false;
+    for (BlockKey key : listBlockKeys(ticket)) {
+      Failure block = blocks.get(key);
+      if (block != null && block.ticket().callNumber < ticket.callNumber) {
+        isBlocked = true;
+        refusedSends.addLast(new RefusedSend(block.ticket().callNumber, ticket.referenceId));
+        limitSize(refusedSends);
+      }
+    }
+    if (ticket.isPipelined && (isBlocked || isBehindAnotherThread(ticket))) {
+      var cause = Results.create(refusal.getCode(), "");
+      addBlock(new BlockKey(ticket.runId, ticket.threadId), createFailure(ticket, cause));
+    }
+  }
+
+  /** Is called on the loop. That failure may already have lost its block to a repetition. */
+  private boolean isBehindAnotherThread(Ticket ticket) {
+    Failure failure = findFailureBefore(ticket);
+    return failure != null && failure.ticket().threadId != ticket.threadId;
+  }
+
+  private static void limitSize(SequencedSet<?> entries) {
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.removeFirst();
     }
   }
 

@@ -28,6 +28,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SendSequencerTest {
   private final FakeCluster cluster = new FakeCluster();
@@ -273,6 +275,41 @@ class SendSequencerTest {
     cluster.advanceMillis(10);
 
     assertThat(acceptedIndexes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryOfAnotherThreadDoesNotEndTheBlockOfAPipeline(boolean otherFailsFirst) throws Exception {
+    resultByIndex = index -> RESULT_CODE_DISK_FULL;
+    if (otherFailsFirst) {
+      submitOnAnotherThread(100);
+    }
+    failFirstSend();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      submitOnAnotherThread(100);
+    }
+
+    submitSends("run", 1, 2);
+    submitSends("run", 0, 2);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes.stream().distinct()).containsExactly(100, 0, 1);
+  }
+
+  @Test
+  void repetitionOnAnotherThreadEndsTheBlock() throws Exception {
+    failFirstSend();
+
+    submitOnAnotherThread(0);
+    submitSends("run", 1, 2);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1);
+  }
+
+  private void submitOnAnotherThread(int index) throws InterruptedException {
+    Thread.ofPlatform().start(() -> submitSends("run", index, index + 1)).join();
+    cluster.advanceMillis(200);
   }
 
   @Test
