@@ -1,50 +1,30 @@
-# A worker's CPU for a send
+# Keeping a worker's heartbeats ahead of its steps
 
-## Problem
+**Problem.** Linux gives each runnable thread a slice of about 4 ms in turn. With n runnable steps on a core, the event loop waits up to
+4n ms, and nodes time a worker out after 2.5 s. A step that blocks does not show how much it will compute afterwards.
 
-A worker took 47 to 64 µs for a `long` send, against a target of 25. **The target is missed:** two changes took a fifth to a
-third off.
+All runs had 2,000 steps unless noted, and were single runs on a machine that others were loading.
 
-All figures come from a machine with a load of 30 to 90 on 32 vCPUs, with one node and one worker on two cores each. One build took 39 to 68 µs in
-different runs, so only the shares of a profile and runs that share their cores at the same time compare.
-
-## Profile
-
-`bench --workload long --rate 12000`, with async-profiler and `-XX:+DebugNonSafepoints`. Without that flag, the largest avoidable
-cost appeared in `SerializerCache`, which has nothing to do with it.
-
-| Part | Before, % | After, % |
-|---|---|---|
-| The loop: sockets, frames and scheduling | 25 | 27 |
-| Decoding the event, 1 KB of JSON | 13 | 17 |
-| **Encoding the step's result, a `Long`** | **9** | **2** |
-| Encoding the loop's state, and checking its round trip | 8 | 11 |
-| **Decoding that state for the handler** | **3** | **0** |
-| Decoding the previous state, and its history block | 9 | 10 |
-| Parking and waking handler threads | 5 | 5 |
-| The checks for values that 0.3.0 decodes differently | 0.4 | 0.4 |
-
-## Changes
-
-| Change | Own gain |
+| Option | Result |
 |---|---|
-| **A shared pool for Jackson's buffers** (92859f39). Its default is a `ThreadLocal`, and the worker clears those after each task so that runs share nothing. Every task thus allocated 15 KB in order to write 16 digits | 7% of the samples. Allocation fell from 40 to 24 KB a send |
-| **The handler gets the copy that the round trip has decoded** (2938128e), under the current codec rules only | 3% of the samples |
+| Lower priorities once a watchdog is late (the commit "Start only the handlers that a worker's processors can keep up with") | Passed the tester's case (two cores, 1 s, 20 ms), and failed three harder ones. 2,000 system calls take 5 ms, which is over one slice, so the watchdog waited a round of 6 s in the middle |
+| The same in a C program on one core, with nice 19, `SCHED_IDLE`, `SCHED_BATCH` or long slices | The longest gap of a periodic thread was 3.0 to 4.3 s |
+| Priorities that are lowered beforehand, in that program | 0.02 s with nice 19, and 0.03 to 0.37 s with the others |
+| Priorities beforehand in the worker, with weights of 1/n or 1/n² | Failed. The loop was not waiting for a core, but asleep |
+| Also 125 starts a second on each core until steps are measured | Passed one core, 2 s, 30 ms (1,500 steps). Failed one core, 12 s, 15 ms |
+| **Also 40 starts a second** | Passed one core, 12 s, 15 ms, and two cores, 8 s, 20 ms |
 
-Side by side at 5,000 sends/s, in one run, workers took 65 µs before both and 44 after. The profiles' own runs had 58 and 48. That is more than the
-samples explain, probably since less allocation also spares the caches and the page faults of a growing heap.
+The wrong guess was that priority is enough. `-Xlog:handshake` showed a deoptimization that took 7.3 s: it waits until every runnable
+thread has had a slice. Code that runs for the first time causes those, and the loop's silence coincided with it. So the pile must stay small, and
+the priority only covers piles that pacing cannot prevent.
 
-## Not kept
+Not built:
 
-I expected the recent checks of values to be the regression since 0.2.0. They cost nothing that matters.
+- **Virtual threads beyond a few hundred on each core** bound the pile for any pattern. But a computing step keeps its carrier, which stalls other
+  workflows and the application's own virtual threads, and on Java 21 a step that blocks in `synchronized` does too.
+- **A window that doubles with each completion** needs minutes to reach 2,048 steps of a minute.
+- **A worker timeout that grows with the steps in progress** would close the remaining case. It changes leases on both sides, and delays the
+  timeouts whose tasks went to a worker that has really frozen.
 
-| Idea | Result |
-|---|---|
-| Transparent huge pages for `mailrun worker` | 73 against 67 µs, side by side |
-| A young generation of 128 MB. G1 grew the heap to 7.7 GB for 40 MB of live data, and page faults took up to 17% meanwhile | 90 against 68 µs side by side, but its node was as much slower. The faults end once the heap is touched, and an application has its own flags anyway |
-| Waking fewer handler threads | Not built. At most 5%, and steps that block in a socket would start more slowly |
-
-## What remains
-
-No part exceeds a sixth. Jackson takes 30% and protobuf 15%, both with cold caches: each task touches other data and much code once. Reaching 25 µs would
-need a task without a replay, that is, a cached handler for every active run, or commits encoded without protobuf's builders.
+A thread cannot raise its priority again without privileges, so a thread whose priority is too low for the load ends when it is idle. The loop
+submits jobs without waiting for the pool's lock, whose holder may have a low priority.

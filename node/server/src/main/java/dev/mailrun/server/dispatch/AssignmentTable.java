@@ -66,7 +66,10 @@ final class AssignmentTable {
   private final Function<String, WorkerPool> poolsByWorkflow;
   private final Consumer<Assignment> onRunUnassigned;
   private final Map<String, Assignment> assignmentsByRunId = new LinkedHashMap<>();
-  private final Map<Long, Assignment> assignmentsByCounter = new HashMap<>();
+
+  /** By their token's counter. The loss of a worker must not visit the tasks of all others. */
+  private final Map<WorkerSession, Map<Long, Assignment>> assignmentsByWorker = new HashMap<>();
+
   private final long firstCounter;
   private long lastCounter;
 
@@ -440,9 +443,7 @@ final class AssignmentTable {
   /** Revokes the tasks of a worker that was lost at {@code lossNanos}, and returns their number. */
   int onWorkerLost(WorkerSession worker, long lossNanos) {
     List<Assignment> lost =
-        assignmentsByRunId.values().stream()
-            .filter(assignment -> assignment.worker == worker && assignment.isHeld())
-            .toList();
+        getAssignments(worker).values().stream().filter(Assignment::isHeld).toList();
     for (Assignment assignment : lost) {
       leadership.getContext().metrics().countLostTask();
       // The build may become inactive in the log before an evicted record has been read.
@@ -556,7 +557,9 @@ final class AssignmentTable {
     var assignment = new Assignment(worker, run, token, build, sizeBytes, getNanoTime());
     assignment.adoptRun(run, memory);
     assignmentsByRunId.put(run.getRunId(), assignment);
-    assignmentsByCounter.put(token.getCounter(), assignment);
+    assignmentsByWorker
+        .computeIfAbsent(worker, _ -> new LinkedHashMap<>())
+        .put(token.getCounter(), assignment);
     getPool(assignment).addAssignment(assignment, sizeBytes);
     return assignment;
   }
@@ -567,7 +570,8 @@ final class AssignmentTable {
     if (next == State.ENDED) {
       getPool(assignment).removeAssignment(assignment);
       assignmentsByRunId.remove(assignment.runId);
-      assignmentsByCounter.remove(assignment.token.getCounter());
+      getAssignments(assignment.worker).remove(assignment.token.getCounter());
+      assignmentsByWorker.remove(assignment.worker, Map.of());
       if (assignment.heldPermits != null) {
         // The step may go on until its worker has learned of the end, or has lost its lease.
         leadership
@@ -589,10 +593,12 @@ final class AssignmentTable {
   }
 
   private @Nullable Assignment findHeld(WorkerSession worker, TaskToken token) {
-    Assignment assignment = assignmentsByCounter.get(token.getCounter());
-    return assignment != null && assignment.worker == worker && assignment.isHeld()
-        ? assignment
-        : null;
+    Assignment assignment = getAssignments(worker).get(token.getCounter());
+    return assignment != null && assignment.isHeld() ? assignment : null;
+  }
+
+  private Map<Long, Assignment> getAssignments(WorkerSession worker) {
+    return assignmentsByWorker.getOrDefault(worker, Map.of());
   }
 
   private WorkerPool getPool(Assignment assignment) {

@@ -1,10 +1,13 @@
 package dev.mailrun.sdk.internal.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,6 +50,25 @@ final class StepPacerTest {
 
     assertThat(startCount).isBetween(39L * CORE_COUNT, 41L * CORE_COUNT);
     assertThat(pacer.getMaxWaitingCount()).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  /** The pacer limits how fast steps start, but not how many wake up at one instant. */
+  @Test
+  @ExpectedToFail(
+      reason = "any number of blocked steps can begin to compute together",
+      messagePattern = "less than:\\s+2500L")
+  void stepsThatCanWakeUpTogetherFitInTheWorkerTimeout() {
+    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false);
+    pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
+    long timeSliceMillis = 4;
+
+    long blockedCount =
+        IntStream.range(0, 1_000 * CORE_COUNT)
+            .filter(second -> pacer.tryStartAt(SECONDS.toNanos(second)))
+            .count();
+
+    assertThat(blockedCount / CORE_COUNT * timeSliceMillis)
+        .isLessThan(Limits.WORKER_TIMEOUT_MILLIS);
   }
 
   @Test
