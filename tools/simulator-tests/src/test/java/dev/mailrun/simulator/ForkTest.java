@@ -8,6 +8,7 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.replication.ReplicaStatus;
@@ -202,18 +203,24 @@ class ForkTest {
         .isThrownBy(() -> Simulation.run(Scenario.FORK_ACROSS_DELIVERIES, 126, null));
   }
 
-  /** Block-level copies whose names lead to each other equal the cluster after a move. */
+  @Test
+  void unforkedCopiesOfAllVolumesWaitForTheOperator() {
+    List<SimulatedNode> clones = cloneAllVolumes();
+    clones.forEach(SimulatedNode::start);
+    simulation.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(clones)
+        .allMatch(clone -> clone.getMember().getDiskState() == DiskState.DISK_STATE_UNCONFIRMED)
+        .flatMap(SimulatedNode::listReplicas)
+        .noneMatch(replica -> replica.role() == ReplicaStatus.Role.LEADER);
+  }
+
+  /** Copies of whole machines whose names lead to each other equal the cluster after a move. */
   @Test
   void unforkedCopiesOfAllNodesServeBesideTheClusterWithoutChangingIt() {
-    startCluster(1);
-    List<SimulatedNode> clones =
-        IntStream.range(0, nodes.size()).mapToObj(copies::copyNode).toList();
-    for (SimulatedNode clone : clones) {
-      for (int index = 0; index < clones.size(); index++) {
-        clone
-            .getMachine()
-            .overrideHost(nodes.get(index).toString(), clones.get(index).getMachine());
-      }
+    List<SimulatedNode> clones = cloneAllVolumes();
+    for (int index = 0; index < clones.size(); index++) {
+      clones.get(index).replaceStateDisk(nodes.get(index).copyStateDisk());
     }
     clones.forEach(SimulatedNode::start);
     simulation.scheduler.runFor(Duration.ofSeconds(5));
@@ -230,6 +237,20 @@ class ForkTest {
     runUntil(() -> results.size() == 2);
 
     assertThat(results).map(CommandResult::getCode).containsOnly(ResultCode.RESULT_CODE_STARTED);
+  }
+
+  private List<SimulatedNode> cloneAllVolumes() {
+    startCluster(1);
+    List<SimulatedNode> clones =
+        IntStream.range(0, nodes.size()).mapToObj(copies::copyNode).toList();
+    for (SimulatedNode clone : clones) {
+      for (int index = 0; index < clones.size(); index++) {
+        clone
+            .getMachine()
+            .overrideHost(nodes.get(index).toString(), clones.get(index).getMachine());
+      }
+    }
+    return clones;
   }
 
   private void startCluster(long seed) {
