@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Committer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
-  /** The interval while records wait for a commit. */
+  /** The interval while records wait for a commit, unless the last one has failed. */
   private static final long URGENT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** The default of the brokers' {@code offset.metadata.max.bytes}. */
@@ -38,6 +38,7 @@ final class Committer {
   private long lastStartNanos = System.nanoTime();
   private boolean isCommitting;
   private boolean isUrgent;
+  private boolean hasFailed;
 
   /** {@code clusterIdentity} is empty until Mailrun has answered. */
   Committer(
@@ -59,8 +60,8 @@ final class Committer {
   void commitIfDue(Collection<AssignedPartition> partitions) throws InterruptedException {
     long startNanos = System.nanoTime();
     isUrgent = partitions.stream().anyMatch(partition -> partition.needsCommit(startNanos));
-    if (isCommitting
-        || startNanos - lastStartNanos < (isUrgent ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS)) {
+    long intervalNanos = isUrgent && !hasFailed ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
+    if (isCommitting || startNanos - lastStartNanos < intervalNanos) {
       return;
     }
     lastStartNanos = startNanos;
@@ -140,6 +141,7 @@ final class Committer {
   private void handleResult(
       Map<AssignedPartition, Commit> commits, long startNanos, @Nullable Exception failure) {
     isCommitting = false;
+    hasFailed = failure != null;
     if (failure == null) {
       commits.forEach((partition, commit) -> partition.handleCommit(commit, startNanos));
     } else {
