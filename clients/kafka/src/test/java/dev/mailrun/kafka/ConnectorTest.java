@@ -684,7 +684,6 @@ class ConnectorTest {
         new AclBinding(
             new ResourcePattern(ResourceType.GROUP, topic, PatternType.LITERAL),
             new AccessControlEntry("User:mailrun", "*", AclOperation.READ, AclPermissionType.DENY));
-    broker.admin.createAcls(List.of(denial)).all().get();
     String properties =
         writeProperties(
             """
@@ -696,9 +695,11 @@ class ConnectorTest {
             """);
     var connector =
         startConnector(WITH_START + properties + " --bootstrap-servers=" + broker.saslAddress);
+    broker.waitUntilCommitted(topic);
+    broker.admin.createAcls(List.of(denial)).all().get();
     waitUntil(
-        "the consumer has failed",
-        () -> connector.process().readLog().contains("Cannot read from Kafka"));
+        "the partition is lost",
+        () -> connector.status().readValues("mailrun_kafka_lag_records").count() == 0);
 
     broker.admin.deleteAcls(List.of(denial.toFilter())).all().get();
     produce("rejoined", "1");
