@@ -117,7 +117,7 @@ class TaskMemoryTest {
     int maxTaskCount = (int) LIMITS.assignmentBytes() / TaskMemory.computeAssignmentBytes("");
     startRuns(WORKFLOW, 10 * maxTaskCount, 0);
     List<Task> tasks = worker.takeTasksAfter(30_000);
-    assertThat(tasks).hasSizeBetween(maxTaskCount / 2, maxTaskCount);
+    assertThat(tasks.size()).isBetween(maxTaskCount / 2, maxTaskCount);
 
     startRuns("other", 1, 0);
     assertThat(other.takeTasksAfter(100)).hasSize(1);
@@ -164,9 +164,8 @@ class TaskMemoryTest {
     harness.advanceMillis(1_500);
 
     // The share of outcomes is an eighth of the read budget.
-    assertThat(results)
-        .filteredOn(result -> result.get() != null)
-        .hasSizeBetween(1, LeaderHarness.READ_BUDGET_BYTES / 8 / 1_000_000);
+    assertThat(results.stream().filter(result -> result.get() != null).count())
+        .isBetween(1L, LeaderHarness.READ_BUDGET_BYTES / 8 / 1_000_000L);
     harness.advanceMillis(runCount * 1_000L);
     assertThat(results)
         .hasSize(runCount)
