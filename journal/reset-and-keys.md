@@ -31,7 +31,8 @@ rewind, archiving and a restore do.
 | Set each field in a sample, execute the operation, and compare | Chosen. No field can be left out, and each word of the table is measured |
 
 The test cannot tell whether a rule is right; it makes the author of a field state it. Reading the table showed the status
-value, and two index times that a backup did not convert (`timeout_hold_times` and `decode_error_allowed_at`).
+value, and two index times that a backup did not convert. `decode_error_allowed_at` is now converted. Converting
+`timeout_hold_times` changed the backups of versions 3 and 4, and was undone: after a rewind and a restore, tokens of holds only last longer.
 A first version gave every number the value of a time, and the test's process died. Only fields that are named like a
 time get one now.
 

@@ -268,10 +268,6 @@ public class LogClock implements PartitionClock {
         .setDecodeErrorAllowedAt(
             subtractIfSet(record.getDecodeErrorAllowedAt(), rewinds.getTotalMs()))
         .clearTotalRewindMs();
-    for (int index = 0; index < record.getTimeoutHoldTimesCount(); index++) {
-      record.setTimeoutHoldTimes(
-          index, subtractIfSet(record.getTimeoutHoldTimes(index), rewinds.getTotalMs()));
-    }
     // A restore postpones the timeout by its possible lag, as a reboot of all machines does.
     long lagMillis = catchUp.getLagIsDisputed() ? 0 : catchUp.getGapMs();
     if (record.getOpenWait().getPossibleLagMs() > lagMillis) {
