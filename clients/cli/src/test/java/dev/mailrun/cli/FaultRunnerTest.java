@@ -34,7 +34,7 @@ class FaultRunnerTest {
                 "--fault-interval=1s",
                 "--rounds=1",
                 "--scale=0.04",
-                "--rate=hot=0",
+                "--rate=hot=0,combined=0.5",
                 "--storm-period=5s",
                 "--workers=1",
                 "--ignore-time-limits");
@@ -58,7 +58,13 @@ class FaultRunnerTest {
             "KEY_LOSS",
             "KEY_DUPLICATES",
             "KEY_CLAIMS",
-            "KEY_ORDER")) {
+            "KEY_ORDER",
+            "RESETS",
+            "CLOSING_TIMES",
+            "CHILD_POLICIES",
+            "REPLIES",
+            "FEED",
+            "BACKUPS")) {
       assertThat(result.output()).containsPattern("\n" + promise + " +[1-9][0-9,]* +0 ");
     }
   }

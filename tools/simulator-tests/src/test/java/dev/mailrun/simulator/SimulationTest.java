@@ -21,7 +21,7 @@ class SimulationTest {
   @Test
   void fixedSeedsPassAndExerciseEveryFaultAndMethod() throws Exception {
     SeedCoverage.resetCoverage();
-    Map<String, Long> counters = runSeeds(Scenario::getDefault, 450);
+    Map<String, Long> counters = runSeeds(Scenario::getDefault, 600);
 
     checkReconfigurationStages();
     assertThat(runSeeds(_ -> Scenario.ARCHIVE_REFILL, 24)).containsKey("refills.interrupted");

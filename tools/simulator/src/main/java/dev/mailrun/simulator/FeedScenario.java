@@ -44,7 +44,7 @@ import java.util.stream.Stream;
  * read of the whole feed does, and that must match the runs.
  */
 final class FeedScenario {
-  private static final ChangeFilter ALL = FeedReader.createFilter(SlotRange.ALL).build();
+  static final ChangeFilter ALL = FeedReader.createFilter(SlotRange.ALL).build();
   private static final Duration LOAD_PERIOD = Duration.ofSeconds(4);
   private static final Duration MAX_DELAY = Duration.ofSeconds(2);
   private static final int PROBE_COUNT = 12;

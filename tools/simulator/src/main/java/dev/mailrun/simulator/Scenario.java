@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -84,6 +85,7 @@ enum Scenario {
   LIMIT_OUTAGE(LimitScenario::runWithUnavailablePartition, ClusterShape::drawLarge),
   LIMIT_REGIONS(LimitScenario::runAcrossRegions, RegionScenarios::drawThreeReplicas),
   LIMIT_SLOW_LINK(LimitScenario::runOnSlowLink),
+  COMBINED(CombinedScenario::run),
   RESTORE(RestoreScenario::run),
   BACKED_UP_MOVES(ContinuousBackupScenario.wrap(RandomScenarios::runReconfiguration)),
   BACKED_UP_KEYS(
@@ -143,37 +145,22 @@ enum Scenario {
   BUSY_COMPLETION(ReportedFaults::floodCompletingRun, ClusterShape::drawForHighLoad),
   EXTREME_TIMEOUTS(ReportedFaults::waitWithExtremeTimeouts);
 
+  /** Their thousands of commands a second cost many times as much as another seed. */
+  private static final Set<Scenario> HIGH_LOAD_SCENARIOS =
+      EnumSet.of(SUSTAINED_RACE, MIXED_SPEEDS, ZONE_SATURATION, ZONE_OVERLOAD);
+
   /**
-   * Every scenario but those with their own tests, and the cheap random ones six times as often.
+   * Every scenario without a high load. The cheap random ones occur six times, and {@link
+   * #COMBINED} three times.
    */
   private static final List<Scenario> DEFAULT_ROTATION =
-      Stream.concat(
+      Stream.of(
               Collections.nCopies(5, List.of(RACE, DUPLICATES, STORM, MIXED, RECONFIGURATION))
                   .stream()
                   .flatMap(List::stream),
-              Stream.of(values())
-                  .filter(scenario -> scenario != SUSTAINED_RACE && scenario != DEPARTING_BUILDS)
-                  .filter(scenario -> scenario != ENDED_LAG && scenario != ARCHIVE_REFILL)
-                  .filter(
-                      scenario ->
-                          !EnumSet.range(BACKED_UP_MOVES, BACKED_UP_RECOVERY).contains(scenario))
-                  .filter(scenario -> scenario != REPLIES && scenario != EVENT_DEADLINES)
-                  .filter(scenario -> scenario != RESETS && scenario != ERASURE)
-                  .filter(scenario -> !EnumSet.range(FEED_MOVES, FEED_EXPIRY).contains(scenario))
-                  .filter(scenario -> !EnumSet.range(ZONE_RETURN, ZONE_OVERLOAD).contains(scenario))
-                  .filter(
-                      scenario ->
-                          !EnumSet.range(REGION_LOSS, RESIZE_WITH_REGION_LOSS).contains(scenario))
-                  .filter(scenario -> scenario != CHILD_POLICIES && scenario != MIXED_SPEEDS)
-                  .filter(scenario -> !EnumSet.range(LIMITS, LIMIT_SLOW_LINK).contains(scenario))
-                  .filter(scenario -> !EnumSet.range(KEYS, KEY_EXPIRY).contains(scenario))
-                  .filter(scenario -> scenario != PARTIAL_REPAIR && scenario != ADDED_CATCH)
-                  .filter(
-                      scenario -> scenario != FORK_ACROSS_TRANSFER && scenario != PURGED_RECEIVER)
-                  .filter(scenario -> scenario != PREFIXES && scenario != RESTORED_BUILD_LOSS)
-                  .filter(scenario -> scenario != VERSION_CHOICES)
-                  .filter(scenario -> scenario != SWEEP_AFTER_POWER_LOSS)
-                  .filter(scenario -> scenario != DAMAGED_MAJORITY_WITH_FAULTS))
+              Collections.nCopies(2, COMBINED).stream(),
+              Stream.of(values()).filter(scenario -> !HIGH_LOAD_SCENARIOS.contains(scenario)))
+          .flatMap(Function.identity())
           .toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.

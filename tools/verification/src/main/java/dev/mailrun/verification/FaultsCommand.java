@@ -5,8 +5,11 @@ import dev.mailrun.verification.faults.FaultKind;
 import dev.mailrun.verification.faults.FaultLog;
 import dev.mailrun.verification.faults.FaultRunner;
 import dev.mailrun.verification.faults.LocalCluster;
+import dev.mailrun.verification.faults.Maintenance;
 import dev.mailrun.verification.trace.Fault;
+import dev.mailrun.verification.trace.TraceWriter;
 import dev.mailrun.verification.workload.Launcher;
+import dev.mailrun.verification.workload.PeriodicTask;
 import dev.mailrun.verification.workload.WorkerPool;
 import dev.mailrun.verification.workload.Workload;
 import dev.mailrun.verification.workload.WorkloadSettings;
@@ -118,10 +121,19 @@ final class FaultsCommand implements Callable<Integer> {
       var runner =
           new FaultRunner(cluster, workers, settings, new FaultLog(faultLog, output), seed);
       workload.waitForWorker();
+      var maintenance =
+          new Maintenance(
+              cluster, launcher, directory.getPath(), new TraceWriter(trace, "operator"));
+      Duration interval = settings.hasCombinedScenario() ? Maintenance.INTERVAL : Duration.ZERO;
       workload.generateLoadDuring(
           () -> {
-            try (var _ = workloadOptions.startWorkerKills(workers)) {
+            try (var _ = workloadOptions.startWorkerKills(workers);
+                var _ = new PeriodicTask(interval.dividedBy(4), maintenance::changeSettings);
+                var _ = new PeriodicTask(interval, maintenance::takeBackup)) {
               runner.injectFaults(kinds, roundCount, minDuration, faultInterval);
+            }
+            if (settings.hasCombinedScenario() && runner.hasRecovered()) {
+              maintenance.takeFinalBackup();
             }
           });
       workload.readBack();

@@ -15,7 +15,7 @@ final class WorkloadOptions {
   @Option(
       names = "--scale",
       paramLabel = "FACTOR",
-      description = "Multiplies the default rates, which add up to 839 runs/s. Default: 1.")
+      description = "Multiplies the default rates, which add up to 845 runs/s. Default: 1.")
   private double scale = 1;
 
   @Option(
@@ -24,7 +24,7 @@ final class WorkloadOptions {
       paramLabel = "SCENARIO=RUNS_PER_SECOND",
       description =
           "Sets a rate: race, duplicates, mailbox, storm, hot, reads, family, edge, recovery,"
-              + " limits, steps, pipeline or long.")
+              + " limits, steps, pipeline, long, keys or combined.")
   private Map<Scenario, Double> rateOverrides = Map.of();
 
   @Option(

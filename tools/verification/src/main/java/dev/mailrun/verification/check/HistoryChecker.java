@@ -101,6 +101,14 @@ public final class HistoryChecker {
             new KeyCheck(run, findings).checkRun();
             return;
           }
+          if (!run.getRecords(KindCase.ORDER).isEmpty()) {
+            new OrderCheck(run, findings, Math.ceilDiv(toleranceMicros, 1_000)).checkRun();
+            return;
+          }
+          if (runId.equals(Conventions.BACKUPS_RUN_ID)) {
+            new BackupCheck(run, findings).checkRun();
+            return;
+          }
           boolean readBack = !run.getRecords(KindCase.READ_BACK).isEmpty();
           if (findings.expect(Promise.PROGRESS, readBack, runId, () -> "was not read back")) {
             List.of(

@@ -145,6 +145,11 @@ public final class LocalCluster implements AutoCloseable {
     proxy.close();
   }
 
+  /** Sends one request, and ignores its failure. */
+  void tryChangeSettings(String json) throws InterruptedException {
+    fetchJson(createPost("/v1/cluster/settings", json));
+  }
+
   static int getZone(int nodeIndex) {
     return nodeIndex % ZONE_COUNT;
   }

@@ -1,6 +1,7 @@
 package dev.mailrun.verification.trace;
 
 import dev.mailrun.protocol.Limits;
+import java.time.Duration;
 import java.util.List;
 
 /** What the workload and the checker must both know about names and results. */
@@ -19,6 +20,15 @@ public final class Conventions {
 
   /** No run has this ID, under which the kills and pauses of workers are recorded. */
   public static final String WORKER_FAULTS_RUN_ID = "";
+
+  /** No run has this ID, under which the backups of the fault runner are recorded. */
+  public static final String BACKUPS_RUN_ID = "backups";
+
+  /** The least value that the fault runner gives both retentions. */
+  public static final Duration MIN_RETENTION = Duration.ofDays(3);
+
+  /** The least value that the fault runner gives {@code key-buffer-timeout}. */
+  public static final Duration MIN_KEY_BUFFER_TIMEOUT = Duration.ofMillis(1_500);
 
   private Conventions() {}
 

@@ -43,6 +43,12 @@ public final class ManagedProcess {
     process = builder.start();
   }
 
+  /** Starts the process, and returns its exit status. */
+  public int runUntilExit() throws IOException, InterruptedException {
+    restart();
+    return requireNonNull(process).waitFor();
+  }
+
   /** Sends SIGKILL, and waits until the process has exited. */
   public void kill() {
     Process running = process;

@@ -1,10 +1,12 @@
 package dev.mailrun.verification.workload;
 
+import dev.mailrun.sdk.MailrunClient;
 import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.verification.order.OrderWorkflow;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.KeyScript;
 import dev.mailrun.verification.trace.Script;
@@ -18,6 +20,9 @@ public final class RecordingWorkflows {
   private static final String PLAIN = "verify-script";
   private static final String FORWARDING = "verify-forwarding-script";
 
+  /** Above the rate of orders at any practical scale, so that none waits until its timeout. */
+  private static final int STEP_LIMIT = 1_000;
+
   private RecordingWorkflows() {}
 
   /** Starts a worker that records to {@code trace}, and has {@code release} guarded changes. */
@@ -27,7 +32,14 @@ public final class RecordingWorkflows {
         (context, input) ->
             new ScriptExecution(context, trace, release).executeScript(Script.parseFrom(input));
     var discardedKey = Events.createKey(Conventions.DISCARDED_NAME);
-    return Worker.builder(access.createConnectionOptions())
+    Worker.Builder worker = Worker.builder(access.createConnectionOptions());
+    // It lasts as long as the process.
+    MailrunClient client = MailrunClient.builder(access.createConnectionOptions()).build();
+    new OrderWorkflow(
+            runId -> client.describe(runId).orElseThrow().resets().size(), STEP_LIMIT, (_, _) -> {})
+        .createDefinitions()
+        .forEach(worker::register);
+    return worker
         .buildId("release-" + release)
         .register(WorkflowDefinition.of(PLAIN, byte[].class, handler).discardUnread(discardedKey))
         .register(

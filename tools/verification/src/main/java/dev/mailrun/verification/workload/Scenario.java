@@ -17,7 +17,8 @@ public enum Scenario {
   STEPS(10),
   PIPELINE(1),
   LONG(1),
-  KEYS(4);
+  KEYS(4),
+  COMBINED(2);
 
   private final double defaultRate;
 

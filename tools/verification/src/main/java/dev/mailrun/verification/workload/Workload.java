@@ -7,6 +7,7 @@ import dev.mailrun.verification.trace.TrueTime;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,11 +25,14 @@ public final class Workload implements AutoCloseable {
   /** Bounds memory during an outage. A run that is due above it is skipped and counted. */
   private static final int MAX_ACTIVE_RUN_COUNT = 50_000;
 
+  private static final Duration FEED_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private final WorkloadSettings settings;
   private final PrintWriter output;
   private final TraceWriter trace;
   private final SdkEndpoint sdk;
   private final List<HttpEndpoint> nodes;
+  private final CombinedScenario combined;
   private final String runIdPrefix = "v" + Long.toString(TrueTime.getMillis(), 36) + "-";
   private final Map<Scenario, Long> runCounts = new ConcurrentHashMap<>();
   private final LongAdder skippedCount = new LongAdder();
@@ -42,6 +46,12 @@ public final class Workload implements AutoCloseable {
     nodes = HttpEndpoint.createAll(access);
     ConnectionOptions connection = access.createConnectionOptions();
     sdk = new SdkEndpoint(MailrunClient.builder(connection).build());
+    combined =
+        new CombinedScenario(
+            MailrunClient.builder(connection).build(),
+            trace,
+            runIdPrefix + Scenario.COMBINED,
+            settings.settleTimeout());
   }
 
   /** Waits until a worker has completed a run. The run is recorded and checked like any other. */
@@ -55,7 +65,11 @@ public final class Workload implements AutoCloseable {
   /** Starts runs until {@code faults} returns, and then waits for their requests. */
   public void generateLoadDuring(Task faults) throws IOException, InterruptedException {
     var stopped = new CountDownLatch(1);
-    try (var runs = new TaskGroup(MAX_ACTIVE_RUN_COUNT);
+    try (var _ =
+            new PeriodicTask(
+                settings.hasCombinedScenario() ? FEED_POLL_INTERVAL : Duration.ZERO,
+                combined::tryReadChanges);
+        var runs = new TaskGroup(MAX_ACTIVE_RUN_COUNT);
         var generators = new TaskGroup(Scenario.values().length)) {
       try {
         for (Map.Entry<Scenario, Double> rate : settings.rates().entrySet()) {
@@ -78,6 +92,8 @@ public final class Workload implements AutoCloseable {
     for (Scenario scenario : runCounts.keySet()) {
       if (scenario == Scenario.KEYS) {
         reader.readKeys(listRunIds(scenario));
+      } else if (scenario == Scenario.COMBINED) {
+        combined.readRemainingChanges();
       } else {
         reader.readRuns(listRunIds(scenario));
       }
@@ -90,6 +106,7 @@ public final class Workload implements AutoCloseable {
   @Override
   public void close() {
     sdk.client().close();
+    combined.getClient().close();
     nodes.getFirst().client().shutdownNow();
   }
 
@@ -128,6 +145,7 @@ public final class Workload implements AutoCloseable {
       case LIMITS -> MailboxScenarios.runLimits(run);
       case STEPS -> StepScenarios.runSlowSteps(run);
       case KEYS -> KeyScenario.run(run);
+      case COMBINED -> combined.driveOrder(run.runId());
       case PIPELINE -> PipelineScenario.run(run);
       case LONG -> StepScenarios.runLongHistory(run, runIndex % 2 == 0);
     }

@@ -29,4 +29,8 @@ public record WorkloadSettings(
     long periodMillis = stormPeriod.toMillis();
     return Math.ceilDiv(nowMillis + MIN_STORM_LEAD_MILLIS, periodMillis) * periodMillis;
   }
+
+  public boolean hasCombinedScenario() {
+    return rates.getOrDefault(Scenario.COMBINED, 0.0) > 0;
+  }
 }

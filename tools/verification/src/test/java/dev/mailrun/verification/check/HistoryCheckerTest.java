@@ -17,10 +17,13 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.verification.trace.Answer;
+import dev.mailrun.verification.trace.BackupAttempt;
+import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.Fault;
 import dev.mailrun.verification.trace.Outcome;
 import dev.mailrun.verification.trace.Status;
+import dev.mailrun.verification.trace.TraceRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,6 +44,8 @@ class HistoryCheckerTest {
     trace.addParkedRead();
     trace.addContinuation();
     new SampleKeyTrace(trace, "key");
+    addRecord(trace, "order").setOrder(new SampleOrderTrace().order);
+    addBackup(trace).setIsTaken(true).setHasFile(true).setIsVerified(true);
     trace.addOversizedSend();
     trace.addFault(Fault.Scope.RETURN, 1_530, 1_530);
     trace.addWorkerFault(WORKER_PID, 1_061, 1_061).addRepeatedAttempt();
@@ -57,6 +62,35 @@ class HistoryCheckerTest {
     trace.records.clear();
 
     assertThat(trace.checkThroughFiles(directory).getViolationCount(Promise.PROGRESS)).isOne();
+  }
+
+  @TestFactory
+  List<DynamicTest> damagedBackupsAndOrdersFail() {
+    return List.of(
+        expectViolation("BACKUPS", "a backup fails", t -> addBackup(t).setIsTaken(true)),
+        expectViolation("BACKUPS", "no backup follows", t -> addBackup(t).setIsRequired(true)),
+        expectViolation(
+            "BACKUPS", "a failed backup has left a file", t -> addBackup(t).setHasFile(true)),
+        expectViolation(
+            "PROGRESS",
+            "its client has not finished",
+            t -> addRecord(t, "order").getOrderBuilder().addChangesBuilder()),
+        expectViolation(
+            "FEED",
+            "the feed has",
+            t -> {
+              addRecord(t, "order").setOrder(new SampleOrderTrace().order);
+              addRecord(t, "order").getOrderBuilder().addChangesBuilder().setKind("closed");
+            }));
+  }
+
+  private static TraceRecord.Builder addRecord(SampleTrace trace, String runId) {
+    return trace.addRequest(1, 1, Answer.ANSWER_UNKNOWN).setRunId(runId);
+  }
+
+  private static BackupAttempt.Builder addBackup(SampleTrace trace) {
+    trace.checkedRunId = Conventions.BACKUPS_RUN_ID;
+    return addRecord(trace, Conventions.BACKUPS_RUN_ID).getBackupBuilder();
   }
 
   @TestFactory
@@ -467,7 +501,7 @@ class HistoryCheckerTest {
 
   private static DynamicTest expectViolation(
       String promise, String message, Consumer<SampleTrace> damage) {
-    String pattern = "VIOLATION " + promise + " (run|all runs): " + message;
+    String pattern = "VIOLATION " + promise + " (run|all runs|backups): " + message;
     return dynamicTest(
         promise + ": " + message, () -> assertThat(checkVariant(damage)).containsPattern(pattern));
   }

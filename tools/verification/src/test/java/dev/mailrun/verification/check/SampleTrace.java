@@ -40,6 +40,7 @@ final class SampleTrace {
   final List<TraceRecord.Builder> records = new ArrayList<>();
   final List<TraceRecord> workerFaults = new ArrayList<>();
   boolean hasRegions;
+  String checkedRunId = "run";
   final List<Fault> faults = new ArrayList<>();
 
   final TraceRecord.Builder start = addRequest(1_000, 1_010, ANSWER_ACCEPTED);
@@ -230,7 +231,8 @@ final class SampleTrace {
   /** Returns the counts and violations of each promise, as the checker prints them. */
   String checkRecords() {
     var checker = new HistoryChecker(getSettings(), new WorkerFaults(workerFaults, faults));
-    checker.checkRuns(Map.of("run", records.stream().map(TraceRecord.Builder::build).toList()));
+    checker.checkRuns(
+        Map.of(checkedRunId, records.stream().map(TraceRecord.Builder::build).toList()));
     checker.checkTotals();
     var report = new StringWriter();
     checker.getFindings().printPromises(new PrintWriter(report));

@@ -1,0 +1,2 @@
+/** Runs the combined workload of {@code mailrun verify} against simulated clusters. */
+package dev.mailrun.simulator.order;
