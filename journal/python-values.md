@@ -23,7 +23,7 @@ One run was recorded by the real 0.4.0 worker with a rounded input, a misread un
 and an exception named `Cancelled`. The new worker completed it with the same values.
 
 **What stays open.** Two histories are equal: in one, 0.4.0 read a malformed `Paid` as `Voided`; in the other, the event was a valid `Paid`, and a deploy has since changed that class
-so that it no longer fits. The first must replay, so the second also gets `Voided`, and parks only if its calls then differ. The same holds for a field that a deploy changes from `str` to `datetime`, whose nanoseconds a replay drops.
+so that it no longer fits. The first must replay, so the second also gets `Voided`, and parks only if its calls then differ.
 A `Literal` field in each member prevents the former. `test_deploy_that_breaks_a_union_member_parks_the_replay` is expected to fail.
 
 **Where the SDKs differ.** The first version of the shared cases expected both to refuse a `Decimal`, an enum or a time in an untyped field of a value for another run. Java sends those, and
@@ -75,3 +75,12 @@ Python cannot list a thread's local values, so each thread now executes one job,
 |---|---|---|
 | A step, in runs of 100 | 307 to 316 µs | 375 to 394 µs |
 | An event and its step, one task each | 822 to 1,033 µs | 1,300 to 1,400 µs |
+
+## Nanoseconds: refusing them was wrong
+
+The first fix refused a time with more than six fractional digits. The tester of the fix sent
+`Instant.now()` from Java, which has nine on Linux, and 0 of 10 Python runs read their payment,
+against 10 of 10 on 0.4.0. Options: truncate and document it (a forwarded time then changes without
+an error, which is the bug that was fixed); keep refusing, with an upgrade step (breaks plain use
+across the two languages); decode to a subclass of `datetime` that carries the digits. The last was
+chosen: the handler sees a `datetime`, and an unchanged value is encoded as it came.

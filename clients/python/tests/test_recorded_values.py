@@ -104,13 +104,16 @@ def test_history_of_the_earlier_rules_replays(
     client: Client, run_id: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def use_changed_values(context: WorkflowContext) -> list[object]:
-        outcome = context.wait_for(EventKey("outcome", Paid | Voided)).payload()
+        event = context.wait_for(EventKey("outcome", Paid | Voided))
+        outcome = event.payload()
         time = context.wait_for(EventKey("time", datetime)).payload()
         context.send(context.run_id, EventKey("row", dict), ROW)
         context.start_child(ChildRequest(context.run_id + "c", "unhosted", Parcel(1)), None)
         state = context.loop("loop", dict, ROW, lambda _: Loop.exit(ROW))
         context.wait_for(SIGNAL)
-        return [type(outcome).__name__, time.microsecond, state]
+        assert event.payload() == outcome
+        assert context.step("read", bool, lambda _: event.payload() == outcome)
+        return [type(outcome).__name__, time.hour, state]
 
     def apply_earlier_rules(_: Execution, convert: Callable[[bool], object]) -> object:
         return convert(True)
@@ -118,12 +121,12 @@ def test_history_of_the_earlier_rules_replays(
     monkeypatch.setattr(Execution, "apply_rules", apply_earlier_rules)
     with start_uncached_run(client, run_id, use_changed_values):
         client.send(run_id, EventKey("outcome", dict), {"id": "p", "cents": "950"})
-        client.send(run_id, EventKey("time", str), "2030-01-01T00:00:00.123456789Z")
+        client.send(run_id, EventKey("time", str), "2030-01-01")
         await_state(client, run_id, waiting_for=["signal"])
         monkeypatch.undo()
         client.send(run_id, SIGNAL, None)
         result = client.await_result(run_id, list, timeout=TIMEOUT)
-    assert result == ["Voided", 123456, {"price": 57.5}]
+    assert result == ["Voided", 0, {"price": 57.5}]
 
 
 @pytest.mark.parametrize(

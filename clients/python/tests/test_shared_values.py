@@ -83,7 +83,6 @@ TYPES = {
     "decimal": Decimal,
     "date": date,
     "time": datetime,
-    "time without nanoseconds": datetime,
     "untyped": Any,
     "map by integer": dict[int, int],
     "list of Payment": list[Payment],

@@ -37,7 +37,7 @@ def compare_values(expected: Any, actual: Any, declared_type: Any, is_lenient: b
         and len(expected) == len(actual)
     ):
         members = [(i, expected[i], item, declared_type) for i, item in enumerate(actual)]
-    elif type(actual) is datetime and isinstance(expected, datetime):
+    elif isinstance(actual, datetime) and isinstance(expected, datetime):
         # Across zones, `==` is false for each time in an hour that a zone repeats or skips.
         compare_values(expected.isoformat(), actual.isoformat(), str, is_lenient)
     elif expected != actual or not (is_lenient or _keeps_type(expected, actual, declared_type)):

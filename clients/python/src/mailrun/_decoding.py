@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple, NewType
 from uuid import UUID
 
 from mailrun._encoding import FieldError, get_field_types, get_json_name
+from mailrun._nanosecond_datetime import NanosecondDatetime
 from mailrun._unions import require_no_dropped_field
 
 
@@ -32,9 +33,11 @@ class Rules(NamedTuple):
 Decoder = Callable[[Any, Rules], Any]
 """Takes JSON whose fractions are `Decimal`s."""
 
-# `fromisoformat` also drops nanoseconds, completes a date, and takes "12:00.5" for 12:00:00.5.
-_SECONDS = r"\d\d(:?\d\d(:?\d\d([.,]\d{1,6}0*)?)?)?"
-_EXACT_DATETIME = re.compile(rf"[\dW-]{{7,10}}[Tt ]{_SECONDS}(Z| ?[+-]{_SECONDS})?")
+# `fromisoformat` also drops digits, completes a date, and takes "12:00.5" for 12:00:00.5.
+_EXACT_DATETIME = re.compile(
+    r"[\dW-]{7,10}[Tt ]\d\d(:?\d\d(:?\d\d([.,]\d{1,6}(?P<extra_digits>\d{0,2}[1-9])?0*)?)?)?"
+    r"(Z| ?[+-]\d\d(:?\d\d(:?\d\d([.,]\d{1,6}0*)?)?)?)?"
+)
 _JSON_TYPE_NAMES = {
     type(None): "null",
     bool: "a boolean",
@@ -121,8 +124,11 @@ def _decode_float(node: Any, rules: Rules) -> float:
 
 def _decode_datetime(node: Any, rules: Rules) -> object:
     value = _parse_string(node, datetime)
-    if not rules.is_lenient and not _EXACT_DATETIME.fullmatch(node):
-        raise FieldError("a datetime must have a date and a time, with at most microseconds")
+    match = _EXACT_DATETIME.fullmatch(node)
+    if match and match["extra_digits"]:
+        return NanosecondDatetime.parse_text(node, match["extra_digits"])
+    if not match and not rules.is_lenient:
+        raise FieldError("a datetime must have a date and a time, with at most nanoseconds")
     return value
 
 

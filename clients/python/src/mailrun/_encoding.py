@@ -13,6 +13,7 @@ from typing import Any
 from uuid import UUID
 
 from mailrun._errors import PayloadEncodeError
+from mailrun._nanosecond_datetime import NanosecondDatetime
 
 
 class FieldError(Exception):
@@ -79,6 +80,8 @@ def _format_value(value: object) -> str:
             return f"[{','.join([_format_member(*member) for member in enumerate(value)])}]"
         case dict():
             return _format_object([(_format_key(key), item) for key, item in value.items()])
+        case NanosecondDatetime():
+            return f'"{value.format_exactly()}"'
         case date():
             return f'"{value.isoformat()}"'
         case UUID():

@@ -26,8 +26,11 @@ Encoder = Callable[[Any, bool], Payload]
 """Takes a value, and `is_lenient`."""
 
 
-class _Reference(dict[str, Any]):
+class Reference(dict[str, Any]):
     """Unlike a plain dictionary, it supports weak references."""
+
+    is_lenient = False
+    """Whether only the lenient rules decoded its payload. They then apply to each later read."""
 
 
 class _ThreadState(threading.local):
@@ -77,9 +80,9 @@ class Execution:
         released = [self._released.popleft() for _ in range(release_count)]
         return self._channel.execute_call({**call, "released": released} if released else call)
 
-    def create_reference(self, **fields: int) -> Message:
+    def create_reference(self, **fields: int) -> Reference:
         """Names an event or a child, which the sidecar keeps until the result is unreachable."""
-        reference = _Reference(fields)
+        reference = Reference(fields)
         weakref.finalize(reference, self._released.append, fields)
         return reference
 
@@ -99,14 +102,19 @@ class Execution:
         """It is also true while the handler unwinds."""
         return self.is_in_handler() and bool(self.call("isLogMuted"))
 
-    def read_payload(self, reference: Message, codec: Codec) -> Any:
+    def read_payload(self, reference: Reference, codec: Codec) -> Any:
         """Decodes an event or a child's result. The sidecar records a failure for every replay."""
         call = {"type": "readPayload", **reference}
         payload = get_result(self._request_payload(call))
+
+        def decode_payload(is_lenient: bool) -> Any:
+            is_lenient = is_lenient or reference.is_lenient
+            value = codec.decode(payload, is_strict=False, is_lenient=is_lenient)
+            reference.is_lenient = is_lenient
+            return value
+
         try:
-            return self.apply_rules(
-                lambda is_lenient: codec.decode(payload, is_strict=False, is_lenient=is_lenient)
-            )
+            return self.apply_rules(decode_payload)
         except PayloadDecodeError as error:
             call["rejection"] = str(error)[:2000]
         raise create_error(self._request_payload(call))

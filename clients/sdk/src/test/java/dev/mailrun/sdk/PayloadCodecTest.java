@@ -128,6 +128,7 @@ class PayloadCodecTest {
         arguments(new TypeToken<Box<Instant>>() {}, "\"\""),
         arguments(new TypeToken<Box<ZonedDateTime>>() {}, "1799409600"),
         arguments(new TypeToken<Box<Date>>() {}, "1799409600"),
+        arguments(new TypeToken<Box<Date>>() {}, "\"2030-01-01T12:00:00.123456789Z\""),
         arguments(new TypeToken<Box<Duration>>() {}, "500"),
         arguments(new TypeToken<Box<LocalDate>>() {}, "20270108"),
         arguments(new TypeToken<Box<LocalDate>>() {}, "\"2027-01-08T23:30:00Z\""),

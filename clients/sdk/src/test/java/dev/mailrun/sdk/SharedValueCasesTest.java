@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
-import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -103,7 +102,6 @@ final class SharedValueCasesTest {
           entry("decimal", TypeToken.of(BigDecimal.class)),
           entry("date", TypeToken.of(LocalDate.class)),
           entry("time", TypeToken.of(OffsetDateTime.class)),
-          entry("time without nanoseconds", TypeToken.of(Date.class)),
           entry("untyped", TypeToken.of(Object.class)),
           entry("map by integer", new TypeToken<Map<Integer, Integer>>() {}),
           entry("list of Payment", new TypeToken<List<Payment>>() {}),
