@@ -78,4 +78,4 @@ A process reads the object before it first replaces it, so an outage of the loca
 That failure of `mixed-speeds` was open in 0.4.0, at 1 of 22 and 1 of about 70 seeds. The rate may have risen: 7101 and 7111 pass on 0.4.0, although any change of timing shifts the seeds.
 The simulator gives every node a state disk, so a slow core now handles a second answer and a second completion for each batch. I did not trace whether that is the cause.
 
-The pinned seed of `no-worker-path`, 42006712, no longer fails, because its timing has shifted. Its bug is not fixed, and 3,100 further seeds did not show it.
+The pinned seed of `no-worker-path`, 42006712, no longer fails, because its timing has shifted. 3,100 further seeds did not show its bug, which [a test without a seed](bugs/k54-gossip-in-phase.md) now covers.

@@ -131,9 +131,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/seeds-of-the-release.md#open-failures",
-      messagePattern = "P7: .* ms late")
   void leaderWithoutWorkersTransfersInTimeIfItsGossipIsInPhaseWithItsPeer() {
     Simulation.run(Scenario.NO_WORKER_PATH, 42_006_712, null);
   }

@@ -60,7 +60,8 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private final PeerMessenger messenger;
   private final Dispatcher dispatcher;
   private final Map<String, List<WorkerSighting>> sightingsByWorkflow = new LinkedHashMap<>();
-  private final Set<String> sightedWorkflows = new HashSet<>();
+  private Set<String> sightedWorkflows = new HashSet<>();
+  private Set<String> previouslySightedWorkflows = Set.of();
 
   /** The recent rounds in which workers answered other nodes, and none answered this one. */
   private final Map<String, Integer> missedRoundsByWorkflow = new HashMap<>();
@@ -157,7 +158,8 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
         dispatcher.removePool(pool);
       }
     }
-    sightedWorkflows.clear();
+    previouslySightedWorkflows = sightedWorkflows;
+    sightedWorkflows = new HashSet<>();
     for (DiscoveryMessage message : SightingCodec.encodeSightings(gossip, stateMachineVersion)) {
       sendToNodes(gossipPeerIds, message);
     }
@@ -227,15 +229,16 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
         && handshakeRoundCount <= MAX_HANDSHAKE_ROUNDS;
   }
 
-  /** Counting starts only if {@code needsWorker}, but continues after the leaderships have left. */
+  /**
+   * Counting starts only if {@code needsWorker}, but continues after the leaderships have left. One
+   * round without a sighting is no evidence: jitter can move a peer's gossip into the next round.
+   */
   private void countMissedRound(String workflow, boolean needsWorker) {
     int count = missedRoundsByWorkflow.getOrDefault(workflow, 0);
     if (sightedWorkflows.contains(workflow) && (needsWorker || count > 0)) {
       missedRoundsByWorkflow.put(workflow, Math.min(count + 1, 2 * UNREACHABLE_ROUNDS));
-    } else if (count > 1) {
-      missedRoundsByWorkflow.put(workflow, count - 1);
-    } else {
-      missedRoundsByWorkflow.remove(workflow);
+    } else if (!previouslySightedWorkflows.contains(workflow)) {
+      missedRoundsByWorkflow.compute(workflow, (_, _) -> count > 1 ? count - 1 : null);
     }
   }
 

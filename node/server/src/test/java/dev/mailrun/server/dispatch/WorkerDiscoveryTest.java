@@ -18,6 +18,8 @@ import dev.mailrun.protocol.NodeState;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
+import dev.mailrun.server.dispatch.wire.DiscoveryMessage;
+import dev.mailrun.server.dispatch.wire.WorkerSighting;
 import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.environment.NodeMetrics;
 import dev.mailrun.testing.ExpectedToFail;
@@ -280,6 +282,25 @@ class WorkerDiscoveryTest {
 
     assertThat(node.dispatcher.hasPendingHandshake()).isTrue();
     assertThat(node.discovery.isUnreachable()).isTrue();
+  }
+
+  @Test
+  void nodeIsUnreachableIfJitterPutsItsPeersGossipIntoEveryOtherRound() throws Exception {
+    startNodes(2);
+    FakeNode node = nodes.getFirst();
+    var sighting = WorkerSighting.newBuilder().setWorkflow(WORKFLOW).setNodeId(2).build();
+    DiscoveryMessage gossip =
+        SightingCodec.encodeSightings(List.of(sighting), stateMachineVersion).getFirst();
+
+    for (int pairCount = 0; pairCount < 3; pairCount++) {
+      node.discovery.onMessage(2, gossip.toByteString());
+      node.discovery.onMessage(2, gossip.toByteString());
+      loop.advance(SECONDS.toNanos(1));
+    }
+
+    assertThat(node.discovery.isUnreachable()).isTrue();
+    loop.advance(SECONDS.toNanos(1));
+    assertThat(node.discovery.isUnreachable()).as("after the gossip has ended").isFalse();
   }
 
   /** A proxy may accept connections and carry no data. P7 gives the handler 5 s. */
