@@ -35,6 +35,6 @@ final class ExpectedToFailExtension implements InvocationInterceptor {
       }
       throw e;
     }
-    fail("The test passed. Remove its @ExpectedToFail and its row in docs/known-issues.md");
+    fail("The test passed. Remove its @ExpectedToFail and its known issue in README.md");
   }
 }
