@@ -35,6 +35,10 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Credits that add up to a worker's capacity](credits.md)
 - [Retrying runs that were parked for worker crashes](crash-retries.md)
 - [How fast a new worker reaches its backlog](worker-start.md)
+- [Recording the closing of a name that passes during a hold](closings-under-holds.md)
+- [Knowing which changes a build has](declared-changes.md)
+- [When a key may forget a reference ID](key-reference-expiry.md)
+- [The order of a reset and its keys, and the rules of fields](reset-and-keys.md)
 
 ## Values
 
@@ -44,6 +48,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Kotlin, Jackson 3 and generated models](kotlin-and-jackson-3.md)
 - [Values from an unknown sender](unknown-senders.md)
 - [Values for earlier readers](values-for-earlier-readers.md)
+- [Python's values and the Java SDK's cases](python-values.md)
 
 ## Storage
 
@@ -58,6 +63,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Continuous backups](continuous-backups.md)
 - [Backups and refills on busy, cold nodes](copies-under-load.md)
 - [A restore never guesses a version](restored-versions.md)
+- [Verifying the backup location](backup-verification.md)
 
 ## Replication and membership
 
@@ -80,6 +86,8 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Leadership in proportion to capacity](capacity.md)
 - [A node's fixed cost](fixed-cost.md)
 - [The container image and the Helm chart](kubernetes.md)
+- [The assumptions that remain: pairs of histories that no node can tell apart](indistinguishable-histories.md)
+- [Restored disks: the default keeps the answer](restored-disks-by-default.md)
 
 ## Time
 
@@ -108,6 +116,8 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [The return of a zone](zone-return.md)
 - [Handing over a backlog](prepared-handover.md)
 - [Resource limits](resource-limits.md)
+- [Attempts in doubt over HTTP](http-client-doubt.md)
+- [Bounding the memory of tasks on a node](task-memory.md)
 
 ## Earlier releases
 
@@ -176,3 +186,4 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Independent reading of the record log and the hot path](store-review.md)
 - [Independent review of changed tests](test-review.md)
 - [Trial: a return-and-refund flow](return-and-refund-trial.md)
+- [Fuzzing the engine](engine-fuzzer.md)

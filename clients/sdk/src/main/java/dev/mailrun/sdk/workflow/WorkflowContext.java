@@ -326,10 +326,7 @@ public interface WorkflowContext {
   /** Records a seed and returns a generator for it. Not for cryptographic use. */
   RandomGenerator newRandom();
 
-  /**
-   * Records a version 4 UUID. It derives from the run, so that a restored run draws the same one.
-   * It is therefore no secret: create a token that nobody may guess in a step.
-   */
+  /** Records a random version 4 UUID. */
   UUID randomUuid();
 
   /** Publishes {@code value} to readers of the run, with the next wait, step or result. */

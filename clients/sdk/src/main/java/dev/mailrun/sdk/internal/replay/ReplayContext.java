@@ -56,7 +56,6 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
   private final ValueConverter values;
   private final EventDecoder decoder;
   private final TypeToken<?> inputType;
-  private final RandomValues randomValues;
   private final RandomGenerators generators;
   private @Nullable ScopeRunner scopes;
   private @Nullable Logger logger;
@@ -83,7 +82,6 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
     this.waits = new WaitRunner(run.runId(), cursor);
     this.messenger = new RunMessenger(cursor, waits, values, decoder);
     this.markers = new MarkerRecorder(cursor);
-    this.randomValues = new RandomValues(run, cursor, markers);
     this.generators = new RandomGenerators(cursor);
   }
 
@@ -308,13 +306,13 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
 
   @Override
   public RandomGenerator newRandom() {
-    return generators.createGenerator(randomValues.recordLong());
+    return generators.createGenerator(recordRandomLong());
   }
 
   @Override
   public UUID randomUuid() {
-    long versionedBits = (randomValues.recordLong() & ~0xF000L) | 0x4000L;
-    long variantBits = (randomValues.recordLong() >>> 2) | Long.MIN_VALUE;
+    long versionedBits = (recordRandomLong() & ~0xF000L) | 0x4000L;
+    long variantBits = (recordRandomLong() >>> 2) | Long.MIN_VALUE;
     return new UUID(versionedBits, variantBits);
   }
 
@@ -378,8 +376,7 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
     Names.requireValid("name", name);
     gate.checkActive();
     if (scopes == null) {
-      List<ScopedState> states =
-          List.of(cursor, stepKeys, waits, messenger, decoder, generators, randomValues);
+      List<ScopedState> states = List.of(cursor, stepKeys, waits, messenger, decoder, generators);
       scopes = new ScopeRunner(cursor, values, stepKeys, states);
     }
     return scopes.runLoop(kind, name, type, initialState, body);
@@ -391,6 +388,10 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
       throw new IllegalArgumentException(parameter + " must be at least 1, but is " + version);
     }
     return markers.selectVersion(changeId, version, retired);
+  }
+
+  private long recordRandomLong() {
+    return markers.recordValue(MarkerKind.MARKER_KIND_RANDOM, environment.random()::nextLong);
   }
 
   private <T> Received<T> toReceived(

@@ -6,7 +6,6 @@ import dev.mailrun.protocol.LoopState;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.PayloadDecodeException;
-import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Loop;
@@ -20,11 +19,8 @@ import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -283,46 +279,6 @@ final class ScopeReplayTest {
         .isTrue();
     assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_CANCELLED);
     assertThat(harness.describe().getResult().getData().toStringUtf8()).isEqualTo("-1");
-  }
-
-  /** A restored run repeats a history whose steps needed another number of attempts. */
-  @Test
-  void runDrawsTheSameDistinctUuidsWhateverItsWorkerAndItsFailedAttempts() {
-    Set<UUID> expected = drawUuids(harness, 0);
-
-    try (var restored =
-        new WorkerHarness(HandlerEnvironment.createInline(System::nanoTime, new Random(2)))) {
-      restored.setLimits(16, 1 << 24, 0);
-      assertThat(drawUuids(restored, 2)).hasSize(5).containsExactlyElementsOf(expected);
-    }
-  }
-
-  private static Set<UUID> drawUuids(WorkerHarness target, int failureCount) {
-    Set<UUID> drawn = Collections.synchronizedSet(new LinkedHashSet<>());
-    var attemptCount = new AtomicInteger();
-    target.run(
-        (context, unused) -> {
-          drawn.add(context.randomUuid());
-          context.step(
-              "book",
-              Integer.class,
-              step -> {
-                if (attemptCount.incrementAndGet() <= failureCount) {
-                  throw new IllegalStateException("unavailable");
-                }
-                return 0;
-              });
-          sumAmounts(context, amount -> drawn.add(context.randomUuid()));
-          context.waitFor(AMOUNT);
-          return drawn.add(context.randomUuid());
-        });
-    for (int count = 0; count < failureCount; count++) {
-      target.advanceTime(Duration.ofHours(1));
-    }
-    for (int amount : new int[] {1, 1, 0, 1}) {
-      target.send(AMOUNT, amount);
-    }
-    return drawn;
   }
 
   @Test
