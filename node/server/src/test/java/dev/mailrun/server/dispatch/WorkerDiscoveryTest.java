@@ -377,8 +377,11 @@ class WorkerDiscoveryTest {
     var link = new FakeWorker("link");
     for (FakeNode node : nodes.subList(1, SUBSET_SIZE)) {
       for (String buildId : List.of("a".repeat(500), "b".repeat(500))) {
-        node.dispatcher.attach(
-            link, WorkerHello.newBuilder().setBuildId(buildId).addAllWorkflows(workflows).build());
+        var hello = WorkerHello.newBuilder().setBuildId(buildId).addAllWorkflows(workflows);
+        WorkerSession session = node.dispatcher.attach(link, hello.build());
+        loop.schedule(
+            SECONDS.toNanos(1),
+            () -> node.dispatcher.handleWorkerFrame(session, ClientFrame.getDefaultInstance()));
       }
     }
     loop.advance(MILLISECONDS.toNanos(1_500));
