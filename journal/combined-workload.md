@@ -59,6 +59,15 @@ backup/01. In seed 37 the event is accepted in the hold that follows a correctio
 - On real processes, backups are verified but not restored. The cluster is not held, because the other scenarios check P7, and time
   is not corrected.
 
-## Cost
+## Results and cost
 
-A seed of `combined` covers about 40 simulated seconds. The 600 default seeds of `SimulationTest` passed on c6a9b4ad, in 22 minutes of CPU.
+All on c6a9b4ad with this workload, one run each, on a loaded machine:
+
+| Run | Result | CPU |
+|---|---|---|
+| `combined`, seeds 1 to 900: 15,810 checked orders, 681 restores, 486 corrections | No violation | 43 min |
+| The new default rotation, 600 seeds | No violation | 22 min |
+| The default rotation of 0.4.0, on that release, 450 seeds | No violation | 10 min |
+| `verify faults` with 13 kinds of fault and 846 orders, without time limits | No violation | Not measured |
+
+So the workload has found no new bug of the product.
