@@ -88,6 +88,21 @@ class BackupMarkTest {
         .allMatch(node -> node.getMember().getDiskState() == DiskState.DISK_STATE_LOST);
   }
 
+  @Test
+  void failedReadIsRepeatedWhileTheDiskWaits() {
+    restoreAllMachines();
+    store.setFailureProbability(1);
+    List<SimulatedNode> firstNodes = nodes.subList(0, nodes.size() - 1);
+    firstNodes.forEach(SimulatedNode::start);
+    runSeconds(1);
+
+    store.setFailureProbability(0);
+    runSeconds(5);
+
+    assertThat(firstNodes)
+        .allMatch(node -> node.getMember().getDiskState() == DiskState.DISK_STATE_LOST);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0, 1})
   void intactMachinesServeWhetherOrNotTheLocationAnswers(double failureProbability) {

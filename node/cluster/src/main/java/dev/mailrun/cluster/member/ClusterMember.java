@@ -162,6 +162,11 @@ public final class ClusterMember {
     mapListeners.add(mapListener);
   }
 
+  /** Returns this node's own token, which the map has only once the node has registered. */
+  public long getForkToken() {
+    return store.getForkToken();
+  }
+
   public ClusterClock getClock() {
     return new ClusterClock() {
       @Override

@@ -145,6 +145,11 @@ public final class DiskVerifier {
     }
   }
 
+  /** Returns whether some replica still depends on evidence about the new mount. */
+  public boolean isPending() {
+    return verification.isPending();
+  }
+
   /** Announces a call of {@link #onBackupMark}, for which an unconfirmed disk waits. */
   public void expectBackupMark() {
     awaitingBackupMark = true;

@@ -80,7 +80,10 @@ final class StateFileEvidence {
       return StateFileVerdict.STATE_FILE_VERDICT_CONFIRMS;
     }
     // Releases without recent_position wrote no state file.
-    if (!stateFile.isUsable() || stored == null || !stored.hasRecentPosition()) {
+    if (!stateFile.isUsable()
+        || stored == null
+        || !stored.hasRecentPosition()
+        || stored.getLacksStateFile()) {
       return StateFileVerdict.STATE_FILE_VERDICT_NONE;
     }
     long lastIncarnationId = stored.getIncarnationsList().getLast().getIncarnationId();

@@ -28,6 +28,7 @@ public final class VerificationState {
   private long storedRecentPosition;
   private @Nullable PendingVerification pending;
   private boolean rolledBack;
+  private boolean lacksStateFile;
   private boolean dirty;
 
   VerificationState(@Nullable NodeRecord stored) {
@@ -135,8 +136,16 @@ public final class VerificationState {
     return dirty;
   }
 
+  /** Call it before the first record of this process. */
+  void setLacksStateFile(boolean lacksStateFile) {
+    this.lacksStateFile = lacksStateFile;
+  }
+
   void writeTo(NodeRecord.Builder record) {
-    record.setRecentPosition(recentPosition).setRolledBack(rolledBack);
+    record
+        .setRecentPosition(recentPosition)
+        .setRolledBack(rolledBack)
+        .setLacksStateFile(lacksStateFile);
     if (pending != null) {
       record.setPendingVerification(pending);
     }

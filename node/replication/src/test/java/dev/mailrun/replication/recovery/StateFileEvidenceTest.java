@@ -166,6 +166,16 @@ class StateFileEvidenceTest {
     verifyLoss();
   }
 
+  @Test
+  void rebootAfterAProcessWithoutAStateFileServes() {
+    node.stateDisk.failAfter(0);
+    runProcesses(1);
+    node.stateDisk = new MemoryDisk();
+
+    mountVolume(getVolume(), "data");
+    verifyService();
+  }
+
   private TestNode.Backup getVolume() {
     return new TestNode.Backup(node.disk, node.store);
   }

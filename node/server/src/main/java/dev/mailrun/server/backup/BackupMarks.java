@@ -7,6 +7,7 @@ import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.replication.host.DiskVerifier;
 import dev.mailrun.replication.proto.SyncMark;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
  */
 final class BackupMarks {
   private static final Logger LOG = LoggerFactory.getLogger(BackupMarks.class);
+
+  private static final Duration READ_RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final BackupEnvironment environment;
   private final ClusterMember member;
@@ -45,7 +48,10 @@ final class BackupMarks {
     synchronizeMark();
   }
 
-  /** Starts the read or the write that is due. One that fails is repeated after the next backup. */
+  /**
+   * Starts the read or the write that is due. One that fails is repeated after the next backup, and
+   * a read also while the disk awaits its verification.
+   */
   void synchronizeMark() {
     DiskVerifier disk = verifier.get();
     ClusterMap map = member.getMap();
@@ -54,7 +60,7 @@ final class BackupMarks {
       return;
     }
     // Forks with one name have one cluster ID, and differ only in their tokens.
-    String nodeKey = self.getId() + "-" + Long.toHexString(self.getForkToken());
+    String nodeKey = self.getId() + "-" + Long.toHexString(member.getForkToken());
     if (!hasReadMark) {
       readMark(disk, map.getClusterId(), nodeKey);
     } else if (isOutdated && !disk.hasUnsyncedLoss()) {
@@ -76,6 +82,10 @@ final class BackupMarks {
           disk.onBackupMark(null);
           if (failure instanceof DamagedBackupException) {
             endRead();
+          } else if (disk.isPending()) {
+            environment
+                .loop()
+                .schedule(READ_RETRY_INTERVAL.toNanos(), () -> readMark(disk, clusterId, nodeKey));
           } else {
             endWithFailure("read", failure);
           }

@@ -1,5 +1,6 @@
 package dev.mailrun.verification.check;
 
+import dev.mailrun.verification.promise.Promise;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.EnumMap;

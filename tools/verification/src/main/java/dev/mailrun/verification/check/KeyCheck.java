@@ -14,6 +14,7 @@ import dev.mailrun.protocol.KeyAnswer;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.verification.key.KeyChecker;
 import dev.mailrun.verification.key.KeyHistory;
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.KeyObservation;
 import dev.mailrun.verification.trace.KeyReadBack;
 import dev.mailrun.verification.trace.KeySend;

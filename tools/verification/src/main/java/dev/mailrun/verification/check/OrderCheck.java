@@ -2,6 +2,7 @@ package dev.mailrun.verification.check;
 
 import dev.mailrun.verification.order.ClusterTimeline;
 import dev.mailrun.verification.order.OrderChecker;
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.Conventions;
 import dev.mailrun.verification.trace.OrderTrace;
 import dev.mailrun.verification.trace.TraceRecord.KindCase;

@@ -2,6 +2,7 @@ package dev.mailrun.verification.check;
 
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
+import dev.mailrun.verification.promise.Promise;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 

@@ -1,5 +1,6 @@
 package dev.mailrun.verification.check;
 
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.StepAttempt;
 import dev.mailrun.verification.trace.TraceRecord;
 import dev.mailrun.verification.trace.TraceRecord.KindCase;

@@ -1,5 +1,6 @@
 package dev.mailrun.verification.check;
 
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.Event;
 import dev.mailrun.verification.trace.Fault;

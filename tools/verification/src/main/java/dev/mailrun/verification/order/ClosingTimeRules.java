@@ -1,7 +1,7 @@
 package dev.mailrun.verification.order;
 
-import dev.mailrun.verification.check.Promise;
 import dev.mailrun.verification.order.ClusterTimeline.Hold;
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.OrderEvent;
 import dev.mailrun.verification.trace.OrderOperation;
 import dev.mailrun.verification.trace.OrderSend;

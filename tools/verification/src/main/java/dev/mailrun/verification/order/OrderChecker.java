@@ -1,6 +1,6 @@
 package dev.mailrun.verification.order;
 
-import dev.mailrun.verification.check.Promise;
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.OrderTrace;
 import java.util.List;
 import java.util.function.Supplier;

@@ -2,7 +2,7 @@ package dev.mailrun.verification.order;
 
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
-import dev.mailrun.verification.check.Promise;
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.OrderEvent;
 import dev.mailrun.verification.trace.OrderOperation;
 import dev.mailrun.verification.trace.OrderPlan;

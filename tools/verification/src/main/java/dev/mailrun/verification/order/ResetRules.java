@@ -1,6 +1,6 @@
 package dev.mailrun.verification.order;
 
-import dev.mailrun.verification.check.Promise;
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.OrderEvent;
 import dev.mailrun.verification.trace.OrderPlan.ResetTarget;
 import dev.mailrun.verification.trace.OrderTrace;

@@ -16,6 +16,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.verification.promise.Promise;
 import dev.mailrun.verification.trace.Answer;
 import dev.mailrun.verification.trace.BackupAttempt;
 import dev.mailrun.verification.trace.Conventions;

@@ -1,4 +1,4 @@
-package dev.mailrun.verification.check;
+package dev.mailrun.verification.promise;
 
 /** What the checker counts separately. {@code docs/guarantees.md} states each in full. */
 public enum Promise {
@@ -48,7 +48,7 @@ public enum Promise {
     this.summary = summary;
   }
 
-  String getSummary() {
+  public String getSummary() {
     return summary;
   }
 }

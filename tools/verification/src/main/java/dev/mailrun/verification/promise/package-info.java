@@ -1,0 +1,2 @@
+/** The promises that the checkers judge. */
+package dev.mailrun.verification.promise;
