@@ -32,12 +32,28 @@ A worker of 0.4.0 declares nothing. Nor does the ledger know a build that it has
 version 0, so the rule holds for a worker of any release. `mailrun versions set` was considered as the way out. Its choices are cluster settings that outlive their occasion, so
 `resume --choose-version` stores the choice in the run, where it is used once.
 
-A class that only another workflow's handler refers to, and that this workflow reaches through an interface, is missed. So is Python code that is imported after the worker starts, outside the handlers' packages.
+A class that only another workflow's handler refers to, and that this workflow reaches through a generic interface such as `Function`, is missed ([other interfaces](bugs/versions-08-injected-call-is-not-declared.md) are not). So is Python code that is imported after the worker starts, outside the handlers' packages.
 
 ## Resets
 
 A [reset](bugs/trial-09-reset-executes-both-branches.md) discards the evidence of a branch. Treating it as a lost task covers only the reset position, and not a call after a discarded wait.
 Positions are no measure either, since a step may need fewer attempts the second time. So the run stores how many outcomes were discarded up to its last effect, and the versions of the discarded markers.
+
+That count alone gave version 0 to [changes that the run had never reached](bugs/versions-01-reset-skips-unreached-change.md). The options, of which only the last was built:
+
+| Option | Counterexample |
+|---|---|
+| Exempt the changes that the failed build declared | A disabled call is declared too, and its old branch was executed |
+| Exempt the changes that the partition has seen it call | A build whose first step always fails never makes the call |
+| Park whenever the call is declared and unseen | Sound, but a plain reset after a rollback would park |
+| Try version 0, and keep it only if it leads to a discarded operation | Chosen |
+
+Version 0 is the code without the call, so it must lead where the discarded attempts went if they passed that point. A marker is committed before any
+step, so the state machine can still drop it. Operations are compared by kind and name. If an unreached call is directly followed by an operation
+that the run also executed on its failure path, it still gets version 0. So it does if a discarded step left no entry, and so no name.
+
+An operator's choice has a time, and [overrides only earlier evidence](bugs/versions-04-chosen-version-executes-both-branches.md). Routing the run only to builds that
+declare the change was rejected, since a disabled call is declared as well.
 
 ## Cost
 

@@ -51,10 +51,24 @@ public final class VersionRules {
       String changeId,
       int outcomeCount,
       boolean followsOnlyMarkers) {
-    boolean hasPassed =
-        outcomeCount < constraints.getDiscardedOutcomeCount()
-            || (followsOnlyMarkers && constraints.getStepStarted());
-    return constraints.getVersionsOrDefault(changeId, hasPassed ? 0 : UNCONSTRAINED);
+    if (followsOnlyMarkers
+        && (constraints.getStepStarted()
+            || constraints.getContestedChangeIdsList().contains(changeId))) {
+      return 0;
+    }
+    return constraints.getVersionsOrDefault(
+        changeId, isTentative(constraints, changeId, outcomeCount) ? 0 : UNCONSTRAINED);
+  }
+
+  /**
+   * Returns whether the discarded entries may have passed {@code changeId} without a marker. The
+   * worker then selects version 0, and the state machine checks which operation that leads to.
+   */
+  public static boolean isTentative(
+      VersionConstraints constraints, String changeId, int outcomeCount) {
+    return outcomeCount < constraints.getDiscardedOutcomeCount()
+        && !constraints.containsVersions(changeId)
+        && !constraints.getUnreachedChangeId().equals(changeId);
   }
 
   /** Returns whether none of {@code builds} can have begun the old branch without a record. */

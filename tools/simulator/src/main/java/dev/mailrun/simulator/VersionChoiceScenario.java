@@ -34,6 +34,7 @@ final class VersionChoiceScenario {
   private static final String WORKFLOW = "versioned";
   private static final String CHANGE_ID = "carrier";
   private static final String REPAIRED_RUN_ID = "repaired";
+  private static final String UNREACHED_RUN_ID = "unreached";
   private static final List<String> RUN_IDS = RunSendScenario.createRunIds("order-", 8);
   private static final DeclaredChanges NO_CHANGE = DeclaredChanges.getDefaultInstance();
   private static final DeclaredChanges THE_CHANGE =
@@ -56,6 +57,7 @@ final class VersionChoiceScenario {
   private boolean killsAtStart;
   private boolean killsInStep;
   private boolean failsStep;
+  private boolean validatesAddress;
 
   private VersionChoiceScenario(Simulation simulation) {
     this.simulation = simulation;
@@ -70,6 +72,7 @@ final class VersionChoiceScenario {
     var scenario = new VersionChoiceScenario(simulation);
     scenario.loseTasks();
     scenario.resetRun();
+    scenario.resetBeforeUnreachedChange();
   }
 
   private void loseTasks() {
@@ -141,12 +144,31 @@ final class VersionChoiceScenario {
         Set.of(0));
   }
 
+  /** The run fails in a step that a rollback removes, and only then reaches the change. */
+  private void resetBeforeUnreachedChange() {
+    failsStep = true;
+    validatesAddress = true;
+    deploy("bad", THE_CHANGE, true);
+    startRuns(List.of(UNREACHED_RUN_ID));
+    waitForStatus(UNREACHED_RUN_ID, RunStatus.RUN_STATUS_FAILED);
+    failsStep = false;
+    validatesAddress = false;
+    deploy("rollback", THE_CHANGE, true);
+    resetAndCheck(
+        UNREACHED_RUN_ID, ResetRun.newBuilder(), RunStatus.RUN_STATUS_COMPLETED, Set.of(1));
+  }
+
   private void resetAndCheck(ResetRun.Builder reset, RunStatus status, Set<Integer> expected) {
+    resetAndCheck(REPAIRED_RUN_ID, reset, status, expected);
+  }
+
+  private void resetAndCheck(
+      String runId, ResetRun.Builder reset, RunStatus status, Set<Integer> expected) {
     branchesByRunId.clear();
     reset.setRequestToken(random.nextLong() | 1);
-    execute(Command.newBuilder().setRunId(REPAIRED_RUN_ID).setReset(reset));
-    waitForStatus(REPAIRED_RUN_ID, status);
-    Set<Integer> branches = branchesByRunId.getOrDefault(REPAIRED_RUN_ID, Set.of());
+    execute(Command.newBuilder().setRunId(runId).setReset(reset));
+    waitForStatus(runId, status);
+    Set<Integer> branches = branchesByRunId.getOrDefault(runId, Set.of());
     if (!branches.equals(expected)) {
       throw new Violation(
           "DEPLOY-3", "a reset executed versions " + branches + ", not " + expected);
@@ -192,14 +214,17 @@ final class VersionChoiceScenario {
     if (killsAtStart) {
       simulation.scheduler.schedule(Duration.ZERO, worker::kill);
     }
-    int version = makesCall ? context.getVersion(CHANGE_ID, 1) : 0;
     String runId = context.runId();
     try {
+      if (validatesAddress) {
+        context.step("validate", _ -> executeBranch(runId, 0));
+      }
+      int version = makesCall ? context.getVersion(CHANGE_ID, 1) : 0;
       context.step("ship-" + version, _ -> executeBranch(runId, version));
+      return version;
     } catch (StepFailedException e) {
       throw removeStackTrace(e);
     }
-    return version;
   }
 
   private void executeBranch(String runId, int version) {

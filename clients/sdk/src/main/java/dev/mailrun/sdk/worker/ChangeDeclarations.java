@@ -3,21 +3,27 @@ package dev.mailrun.sdk.worker;
 import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.sdk.internal.foreign.ForeignHandler;
+import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the changes for which the code of each workflow contains a call. A needless entry costs
  * commits, and a missing one can give a run version 0. So a workflow gets the calls of all classes
  * that {@link BuildIds} covers, except those that only the handlers of other workflows refer to.
+ * Unless it passes its context to a method that can be overridden: then it gets them all.
  */
 final class ChangeDeclarations {
+  private static final int NOT_OVERRIDABLE = Modifier.STATIC | Modifier.PRIVATE | Modifier.FINAL;
+
   private ChangeDeclarations() {}
 
   static Map<String, DeclaredChanges> declareChanges(List<WorkflowDefinition<?>> workflows) {
@@ -59,8 +65,11 @@ final class ChangeDeclarations {
                       BuildIds.getLoader(handlerClass), ChangeDeclarations::findClassPathCalls));
           Class<?> root = findRoot(handlerClass);
           if (root != null) {
-            callsByRoot.values().forEach(others -> calls.keySet().removeAll(others.keySet()));
-            calls.putAll(callsByRoot.get(root));
+            Map<String, DeclaredChanges> ownCalls = callsByRoot.get(root);
+            if (ownCalls.keySet().stream().noneMatch(name -> isExtensionPoint(root, name))) {
+              callsByRoot.values().forEach(others -> calls.keySet().removeAll(others.keySet()));
+            }
+            calls.putAll(ownCalls);
           }
           // The target of a proxy is on the class path. Other code without a class file is unknown.
           boolean isVisible = root != null || Proxy.isProxyClass(handlerClass);
@@ -68,6 +77,28 @@ final class ChangeDeclarations {
               workflow, isVisible ? mergeAll(calls.values()) : VersionRules.ALL_CHANGES);
         });
     return declarations;
+  }
+
+  /**
+   * Returns whether a subtype of the class {@code name} can be passed a {@link WorkflowContext}.
+   */
+  private static boolean isExtensionPoint(Class<?> root, String name) {
+    ClassLoader loader = BuildIds.getLoader(root);
+    if (!BuildIds.listContextUsers(loader).contains(name)) {
+      return false;
+    }
+    try {
+      Class<?> type = Class.forName(name.replace('/', '.'), false, loader);
+      // The handler's own class is not replaced by a subclass.
+      return !type.equals(root)
+          && !Modifier.isFinal(type.getModifiers())
+          && Stream.of(type.getDeclaredMethods())
+              .filter(method -> (method.getModifiers() & NOT_OVERRIDABLE) == 0)
+              .anyMatch(
+                  method -> List.of(method.getParameterTypes()).contains(WorkflowContext.class));
+    } catch (ClassNotFoundException | LinkageError e) {
+      return true;
+    }
   }
 
   /** Returns the class that contains a lambda, or that a generated subclass extends, or null. */

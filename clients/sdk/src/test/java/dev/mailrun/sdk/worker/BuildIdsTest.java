@@ -80,6 +80,38 @@ final class BuildIdsTest {
   }
 
   @Test
+  void workflowDeclaresTheCallsOfAnInjectedImplementation() throws Exception {
+    compileSources(
+        """
+        package shop;
+        import dev.mailrun.sdk.workflow.*;
+        public class Orders {
+          public static final Object DEFINITION =
+              WorkflowDefinition.of("order", Void.class, new Shipment(new Sanctions()));
+          public static final Object OTHER = WorkflowDefinition.of("ping", Void.class, (c, i) -> 0);
+        }
+        interface Screening { int screenOrder(WorkflowContext context); }
+        class Sanctions implements Screening {
+          public int screenOrder(WorkflowContext context) { return context.getVersion("own", 1); }
+        }
+        record Shipment(Screening screening) implements Workflow<Void, Integer> {
+          public Integer run(WorkflowContext context, Void input) { return screening.screenOrder(context); }
+        }
+        """,
+        formatRules(1));
+    try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+      Class<?> orders = loader.loadClass("shop.Orders");
+      var declarations =
+          ChangeDeclarations.declareChanges(
+              List.of(
+                  (WorkflowDefinition<?>) orders.getField("DEFINITION").get(null),
+                  (WorkflowDefinition<?>) orders.getField("OTHER").get(null)));
+
+      assertThat(declarations.get("order").getChangeIdsList()).contains("own");
+    }
+  }
+
+  @Test
   void changesWithCodeBehindASymbolicLink(@TempDir Path target) throws Exception {
     Files.createSymbolicLink(directory.resolve("customs"), target);
     Files.createSymbolicLink(target.resolve("cycle"), directory);

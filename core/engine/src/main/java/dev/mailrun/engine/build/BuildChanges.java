@@ -19,7 +19,8 @@ public final class BuildChanges {
   private BuildChanges() {}
 
   /** Returns {@code build} with the declaration of a worker that is about to get its tasks. */
-  public static BuildRecord addDeclaration(BuildRecord build, DeclaredChanges declared) {
+  public static BuildRecord addDeclaration(
+      BuildRecord build, DeclaredChanges declared, long indexTime) {
     if (build.hasDeclaredChanges() && build.getDeclaredChanges().equals(declared)) {
       return build;
     }
@@ -28,7 +29,7 @@ public final class BuildChanges {
         ? build
         : build.toBuilder()
             .setDeclaredChanges(merged)
-            .setHasLateDeclaration(build.getActive() || build.getTaskLostAt() != 0)
+            .setLateDeclarationAt(build.getActive() || build.getTaskLostAt() != 0 ? indexTime : 0)
             .build();
   }
 
@@ -39,12 +40,23 @@ public final class BuildChanges {
         || !build.getChangeIdsList().containsAll(declared.getChangeIdsList());
   }
 
+  /** Returns {@code build} as it concerns the tasks from the index time {@code sinceTime} on. */
+  static BuildRecord restrictToTasksSince(BuildRecord build, long sinceTime) {
+    return build.getLateDeclarationAt() != 0 && build.getLateDeclarationAt() < sinceTime
+        ? build.toBuilder().clearLateDeclarationAt().build()
+        : build;
+  }
+
+  static boolean coversChange(BuildRecord build, String changeId) {
+    return coversAllChanges(build) || listCoveredChanges(build).contains(changeId);
+  }
+
   static boolean coversAllChanges(BuildRecord build) {
-    return build.getDeclaredChanges().getHasUnlisted() && !build.getHasLateDeclaration();
+    return build.getDeclaredChanges().getHasUnlisted() && build.getLateDeclarationAt() == 0;
   }
 
   static List<String> listCoveredChanges(BuildRecord build) {
-    return build.getHasLateDeclaration()
+    return build.getLateDeclarationAt() != 0
         ? build.getChangeIdsList()
         : Stream.concat(
                 build.getChangeIdsList().stream(),

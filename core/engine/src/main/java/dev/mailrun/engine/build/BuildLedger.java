@@ -179,7 +179,7 @@ public class BuildLedger {
     int minProtocolVersion = Integer.MAX_VALUE;
     for (BuildRecord other : recordsByWorkflow.getOrDefault(current.getWorkflow(), List.of())) {
       if (other.getTaskLostAt() >= runnableSince && !isSameBuild(other, current)) {
-        lostBuilds.add(other);
+        lostBuilds.add(BuildChanges.restrictToTasksSince(other, runnableSince));
         minProtocolVersion = Math.min(minProtocolVersion, Math.max(1, other.getProtocolVersion()));
       }
     }
@@ -255,6 +255,7 @@ public class BuildLedger {
         ? List.of(BuildRecord.getDefaultInstance())
         : streamRecords(current.getWorkflow())
             .filter(build -> build.getTaskLostAt() >= runnableSince && !isSameBuild(build, current))
+            .map(build -> BuildChanges.restrictToTasksSince(build, runnableSince))
             .toList();
   }
 
@@ -271,6 +272,7 @@ public class BuildLedger {
     List<BuildRecord> builds =
         streamRecords(record.getWorkflow())
             .filter(build -> build.getActive() || build.getTaskLostAt() >= runnableSince)
+            .map(build -> BuildChanges.restrictToTasksSince(build, runnableSince))
             .toList();
     BackupBuilds.Builder exported = BackupBuilds.newBuilder();
     Stream.concat(record.getBackupBuilds().getBuildsList().stream(), builds.stream())

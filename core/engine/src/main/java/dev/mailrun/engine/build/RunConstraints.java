@@ -3,6 +3,7 @@ package dev.mailrun.engine.build;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
 
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NamedNumber;
@@ -21,22 +22,42 @@ public final class RunConstraints {
     }
     VersionConstraints.Builder constraints = record.getVersionConstraints().toBuilder();
     if (entry.getMarker().getKind() == MARKER_KIND_VERSION) {
-      constraints.removeVersions(entry.getMarker().getName());
+      removeVersion(constraints, entry.getMarker().getName());
     } else if (!entry.hasMarker()) {
       int outcomeCount = constraints.getDiscardedOutcomeCount() - VersionRules.countOutcomes(entry);
       constraints.clearStepStarted().setDiscardedOutcomeCount(Math.max(outcomeCount, 0));
+      if (outcomeCount <= 0) {
+        constraints.clearDiscardedOperationHashes().clearHasUnnamedStep().clearUnreachedChangeId();
+      }
     }
     storeConstraints(record, constraints.build());
   }
 
   /** Sets the next version of a change. At the limit, it replaces the choice for another one. */
-  public static void chooseVersion(RunRecord.Builder record, NamedNumber choice) {
+  public static void chooseVersion(RunRecord.Builder record, NamedNumber choice, long logTime) {
     VersionConstraints.Builder constraints = record.getVersionConstraintsBuilder();
     if (constraints.getVersionsCount() >= Limits.MAX_NAME_COUNT
         && !constraints.containsVersions(choice.getName())) {
-      constraints.removeVersions(Collections.min(constraints.getVersionsMap().keySet()));
+      removeVersion(constraints, Collections.min(constraints.getVersionsMap().keySet()));
     }
-    constraints.putVersions(choice.getName(), choice.getNumber());
+    discardStepStart(constraints);
+    constraints
+        .putVersions(choice.getName(), choice.getNumber())
+        .putChosenAt(choice.getName(), PartitionClock.toIndexTime(record, logTime));
+  }
+
+  /** Counts a started step as discarded, so that {@code step_started} follows every choice. */
+  public static void discardStepStart(VersionConstraints.Builder constraints) {
+    if (constraints.getStepStarted()) {
+      constraints
+          .clearStepStarted()
+          .setHasUnnamedStep(true)
+          .setDiscardedOutcomeCount(Math.max(constraints.getDiscardedOutcomeCount(), 1));
+    }
+  }
+
+  public static void removeVersion(VersionConstraints.Builder constraints, String changeId) {
+    constraints.removeVersions(changeId).removeChosenAt(changeId);
   }
 
   public static void storeConstraints(RunRecord.Builder record, VersionConstraints constraints) {

@@ -42,7 +42,40 @@ public record VersionChecks(
                       .setAllowsDecodeError(true)
                       .setMinProtocolVersion(protocolVersion));
     }
-    task.putAllChosenVersions(constraints.getVersionsMap());
+    if (!constraints.getStepStarted()) {
+      task.putAllChosenVersions(constraints.getVersionsMap());
+      constraints.getContestedChangeIdsList().forEach(task::removeChosenVersions);
+    }
+  }
+
+  /** Returns the constraints of the run for a task of {@code current}. */
+  public VersionConstraints createTaskConstraints() {
+    VersionConstraints constraints = record.getVersionConstraints();
+    if (constraints.getChosenAtCount() == 0) {
+      return constraints;
+    }
+    return constraints.toBuilder()
+        .addAllContestedChangeIds(
+            constraints.getChosenAtMap().keySet().stream()
+                .filter(this::isContested)
+                .sorted()
+                .toList())
+        .build();
+  }
+
+  /** Returns whether a lost task may have begun the old branch after the choice of another. */
+  private boolean isContested(String changeId) {
+    return record.getVersionConstraints().getVersionsOrDefault(changeId, 0) > 0
+        && record.getVersionConstraints().containsChosenAt(changeId)
+        && listLostBuilds(changeId).stream()
+            .anyMatch(lost -> !BuildChanges.coversChange(lost, changeId));
+  }
+
+  /** Omits the losses that a choice for {@code changeId} has overridden. */
+  private List<BuildRecord> listLostBuilds(String changeId) {
+    long chosenAt = record.getVersionConstraints().getChosenAtOrDefault(changeId, 0);
+    return ledger.listLostBuilds(
+        current, Math.max(RunnableTime.getRunnableSince(record), chosenAt));
   }
 
   /** Returns why the run must park in place of {@code commit}, or null if it need not. */
@@ -68,6 +101,18 @@ public record VersionChecks(
     VersionConstraints constraints = record.getVersionConstraints();
     int requiredVersion =
         VersionRules.findRequiredVersion(constraints, changeId, outcomeCount, followsOnlyMarkers);
+    if (marker.getValue() == 0
+        && current.getProtocolVersion() < VersionRules.FIRST_VERSION
+        && constraints.getUnreachedChangeId().equals(changeId)
+        && !constraints.containsVersions(changeId)) {
+      return ("The SDK of build \"%s\" cannot select the version of change \"%s\" after a reset."
+              + " Upgrade it, or run "
+              + REMEDY)
+          .formatted(current.getBuildId(), changeId, changeId);
+    }
+    if (marker.getValue() == 0 && requiredVersion > 0 && isContested(changeId)) {
+      return findUnknownBuild(changeId);
+    }
     if (requiredVersion != VersionRules.UNCONSTRAINED) {
       // As in a replay, a retired change may have been passed by code that has removed its call.
       return marker.getValue() == requiredVersion
@@ -87,15 +132,14 @@ public record VersionChecks(
 
   /** A lost task justifies version 0 only if its build is known to lack the change. */
   private @Nullable String findUnknownBuild(String changeId) {
-    List<BuildRecord> lostBuilds =
-        ledger.listLostBuilds(current, RunnableTime.getRunnableSince(record));
+    List<BuildRecord> lostBuilds = listLostBuilds(changeId);
     if (lostBuilds.isEmpty()
         || lostBuilds.stream().anyMatch(lost -> BuildChanges.lacksChange(lost, changeId))) {
       return null;
     }
     String buildId =
         lostBuilds.stream()
-            .filter(lost -> !BuildChanges.listCoveredChanges(lost).contains(changeId))
+            .filter(lost -> !BuildChanges.coversChange(lost, changeId))
             .findFirst()
             .orElse(lostBuilds.getFirst())
             .getBuildId();

@@ -41,6 +41,7 @@ final class ResetPlan {
   private final @Nullable StepGroup retainedGroup;
 
   private @Nullable Withdrawal withdrawal;
+  private boolean mayHaveLostStep;
 
   private ResetPlan(HistoryTail tail, int position, @Nullable StepGroup group) throws Refusal {
     this.position = position;
@@ -66,7 +67,17 @@ final class ResetPlan {
   /** Plans the reset of a parked run. */
   static ResetPlan planRewind(Run run, ResetRun request, LogContext context) throws Refusal {
     var tail = new HistoryTail(run.history);
-    ResetPlan plan = planRequest(tail, request, context);
+    // A step that failed earlier in the history was handled, so it is no default position.
+    ResetPlan plan =
+        request.hasPosition()
+            ? planAtPosition(tail, request.getPosition(), context)
+            : run.record.getHasReplacedFailure() ? planRetry(run, context) : null;
+    if (plan == null) {
+      throw new Refusal(
+          "The run has no marker of change \"%s\"; set position, or resume it with chosenVersion"
+              .formatted(request.getChosenVersion().getName()));
+    }
+    plan.mayHaveLostStep = true;
     plan.completeAndCheck(run, request, plan.findDiscardedEffect(), context);
     return plan;
   }
@@ -291,6 +302,11 @@ final class ResetPlan {
       }
     }
     return List.copyOf(membershipsByKey.values());
+  }
+
+  /** Returns whether a lost task may have started a step after the last entry. */
+  boolean mayHaveLostStep() {
+    return mayHaveLostStep;
   }
 
   int getPosition() {

@@ -3,6 +3,7 @@ package dev.mailrun.engine.reset;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
 
 import dev.mailrun.engine.build.RunConstraints;
+import dev.mailrun.engine.build.TentativeVersions;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.HistoryEntry;
@@ -17,7 +18,8 @@ import java.util.List;
 /**
  * Keeps a run on its branches across a reset. Even a failed attempt may have had its effect, which
  * only the same step with the same idempotency key does not repeat. So up to the last discarded
- * attempt or delivery, each change has the version of its discarded marker, or else 0.
+ * attempt or delivery, each change has the version of its discarded marker. {@link
+ * TentativeVersions} decides the others.
  */
 final class ResetVersions {
   private ResetVersions() {}
@@ -31,9 +33,7 @@ final class ResetVersions {
       return request;
     }
     var tail = new HistoryTail(run.history);
-    StepGroup failed = StepGroup.findLastFailed(tail);
-    int endPosition = failed == null ? tail.getLength() : failed.firstPosition();
-    for (int position = endPosition - 1; position >= 0; position--) {
+    for (int position = tail.getLength() - 1; position >= 0; position--) {
       MarkerEntry marker = tail.getEntry(position).getMarker();
       if (marker.getKind() == MARKER_KIND_VERSION
           && marker.getName().equals(request.getChosenVersion().getName())) {
@@ -50,12 +50,12 @@ final class ResetVersions {
     if (request.getForce() || !context.rules().constrainsVersions()) {
       return;
     }
-    for (MarkerEntry marker : listMarkers(selectExecuted(plan.getDiscarded()))) {
+    for (MarkerEntry marker : listMarkers(selectPassed(plan))) {
       if (marker.getValue() != 0
           && !marker.getRetired()
           && !marker.getName().equals(request.getChosenVersion().getName())) {
         throw new Refusal(
-            "It would discard the version of change \"%s\", whose branch has begun; set chosenVersion, or set force to reset anyway"
+            "It would discard the version of change \"%s\", whose branch may have begun; set chosenVersion, or set force to reset anyway"
                 .formatted(marker.getName()));
       }
     }
@@ -67,11 +67,19 @@ final class ResetVersions {
       return;
     }
     VersionConstraints.Builder constraints = run.record.getVersionConstraints().toBuilder();
+    RunConstraints.discardStepStart(constraints);
     // What the run had executed beyond its history follows all discarded entries.
-    int outcomeCount =
-        Math.max(constraints.getDiscardedOutcomeCount(), constraints.getStepStarted() ? 1 : 0);
+    int outcomeCount = constraints.getDiscardedOutcomeCount();
     List<HistoryEntry> executed =
         outcomeCount > 0 ? plan.getDiscarded() : selectExecuted(plan.getDiscarded());
+    if (!selectExecuted(plan.getDiscarded()).isEmpty()) {
+      // Code without the call may have executed these entries in spite of an earlier choice.
+      for (String changeId : List.copyOf(constraints.getChosenAtMap().keySet())) {
+        RunConstraints.removeVersion(constraints, changeId);
+      }
+      constraints.clearUnreachedChangeId();
+    }
+    TentativeVersions.addOperations(constraints, executed);
     if (outcomeCount == 0 && !executed.isEmpty()) {
       // The last step of a parked run may have attempts and no outcome.
       outcomeCount = VersionRules.countOutcomes(executed.getLast()) == 0 ? 1 : 0;
@@ -79,16 +87,22 @@ final class ResetVersions {
     StepGroup retained = plan.getRetainedGroup();
     outcomeCount += countOutcomes(executed);
     outcomeCount -= retained == null ? 0 : countOutcomes(retained.createFirstRound());
-    constraints.clearStepStarted().setDiscardedOutcomeCount(outcomeCount);
-    for (MarkerEntry marker : listMarkers(executed)) {
+    constraints.setDiscardedOutcomeCount(outcomeCount);
+    for (MarkerEntry marker :
+        listMarkers(plan.mayHaveLostStep() ? plan.getDiscarded() : executed)) {
       if (constraints.getVersionsCount() < Limits.MAX_NAME_COUNT) {
         constraints.putVersions(marker.getName(), (int) marker.getValue());
       }
     }
     RunConstraints.storeConstraints(run.record, constraints.build());
     if (request.hasChosenVersion()) {
-      RunConstraints.chooseVersion(run.record, request.getChosenVersion());
+      RunConstraints.chooseVersion(run.record, request.getChosenVersion(), context.now());
     }
+  }
+
+  /** Returns the discarded entries after which a step or delivery may have begun. */
+  private static List<HistoryEntry> selectPassed(ResetPlan plan) {
+    return plan.mayHaveLostStep() ? plan.getDiscarded() : selectExecuted(plan.getDiscarded());
   }
 
   /** Returns the entries up to the last one that may have had an effect outside the run. */

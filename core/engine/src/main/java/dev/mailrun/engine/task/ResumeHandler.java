@@ -94,7 +94,7 @@ public final class ResumeHandler extends RunCommandHandler {
       record.setDecodeErrorAllowedAt(PartitionClock.toIndexTime(record, context.now()));
     }
     if (resume.hasChosenVersion()) {
-      RunConstraints.chooseVersion(record, resume.getChosenVersion());
+      RunConstraints.chooseVersion(record, resume.getChosenVersion(), context.now());
     }
   }
 }

@@ -193,9 +193,7 @@ final class Assignment {
     }
     boolean isStale =
         StaleChoices.contradicts(
-            commit,
-            unreportedBuilds,
-            requireNonNull(getRun().getRun()).record.getVersionConstraints());
+            commit, unreportedBuilds, build.createVersionChecks(getRun()).createTaskConstraints());
     if (!StaleChoices.hasOnlyMarkers(commit)) {
       unreportedBuilds = null;
     }

@@ -112,6 +112,9 @@ final class BuildTracker {
     if (restored != null) {
       task.putAllChosenVersions(restored.listChoices());
     }
+    if (task.hasVersionConstraints()) {
+      task.setVersionConstraints(build.createVersionChecks(run).createTaskConstraints());
+    }
     if (worker.getProtocolVersion() < VersionRules.FIRST_VERSION) {
       VersionChecks.translateConstraints(task, worker.getProtocolVersion());
     }
@@ -187,6 +190,10 @@ final class BuildTracker {
     return false;
   }
 
+  private long getIndexTime() {
+    return engine.getLogTime() + engine.getTotalRewindMillis();
+  }
+
   private boolean isApplied(long updateCount) {
     return engine.getBuilds().getUpdateCount() >= updateCount;
   }
@@ -226,15 +233,18 @@ final class BuildTracker {
           || commit.getPosition() != run.createTaskFailure().getPosition()) {
         return null;
       }
+      return createVersionChecks(run).findObjection(commit);
+    }
+
+    VersionChecks createVersionChecks(RunHandle run) {
       RunRecord.Builder runRecord = requireNonNull(run.getRun()).record;
       PartitionPolicy policy = engine.getPolicy();
       return new VersionChecks(
-              runRecord,
-              record,
-              ledger,
-              policy.getRestored() ? findRestoredVersions(run) : null,
-              policy.getStateMachineVersion() >= VersionRules.FIRST_VERSION)
-          .findObjection(commit);
+          runRecord,
+          record,
+          ledger,
+          policy.getRestored() ? findRestoredVersions(run) : null,
+          policy.getStateMachineVersion() >= VersionRules.FIRST_VERSION);
     }
 
     private BuildRecord addDeclaration(WorkerHello worker) {
@@ -244,7 +254,8 @@ final class BuildTracker {
           : BuildChanges.addDeclaration(
               record,
               worker.getDeclaredChangesOrDefault(
-                  record.getWorkflow(), DeclaredChanges.getDefaultInstance()));
+                  record.getWorkflow(), DeclaredChanges.getDefaultInstance()),
+              getIndexTime());
     }
 
     private void addHolder(WorkerHello worker) {
@@ -335,7 +346,7 @@ final class BuildTracker {
 
     /** Reports a task that ended without a commit of all that its handler did. */
     void onTaskLost() {
-      long indexTime = engine.getLogTime() + engine.getTotalRewindMillis();
+      long indexTime = getIndexTime();
       if (record.getTaskLostAt() < indexTime) {
         record = record.toBuilder().setTaskLostAt(indexTime).build();
         ledger.update(record);

@@ -30,7 +30,8 @@ final class StaleChoices {
       if (marker.getKind() == MarkerKind.MARKER_KIND_VERSION
           && marker.getValue() > 0
           && !marker.getRetired()
-          && !constraints.containsVersions(marker.getName())
+          && (!constraints.containsVersions(marker.getName())
+              || constraints.getContestedChangeIdsList().contains(marker.getName()))
           && !VersionRules.isCovered(earlierBuilds, marker.getName())) {
         return true;
       }

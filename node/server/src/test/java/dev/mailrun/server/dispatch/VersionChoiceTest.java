@@ -17,6 +17,7 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
@@ -114,6 +115,41 @@ class VersionChoiceTest {
     assertThat(
             loseTask(TestWorker.createHello("new"), null).getEarlierBuilds().getAllowsDecodeError())
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void choiceDoesNotOverrideALaterStepOfTheOldBranch(boolean hasDisabledCall) {
+    loseTask(TestWorker.createHello("oldest").setProtocolVersion(4), null);
+    assertThat(passChange()).isEqualTo(PARKED);
+    resume(
+        ResumeRun.newBuilder()
+            .setChosenVersion(NamedNumber.newBuilder().setName(CHANGE_ID).setNumber(1)));
+
+    if (hasDisabledCall) {
+      loseTask(createDeclaringHello(), CommitTask.newBuilder().setStartsStep(true));
+    } else {
+      loseTask(TestWorker.createHello("old"), null);
+    }
+
+    assertThat(passChange()).isZero();
+  }
+
+  @Test
+  void lateDeclarationCoversTheRunsThatBecomeRunnableAfterIt() {
+    loseTask(TestWorker.createHello("old"), null);
+    loseTask(createDeclaringHello(), null);
+    harness.submit(
+        Command.newBuilder()
+            .setRunId("run")
+            .setTerminate(TerminateRun.getDefaultInstance())
+            .build());
+    harness.advanceMillis(50);
+    harness.submit(createStart("later"));
+
+    loseTask(createDeclaringHello(), null);
+
+    assertThat(passChange()).isOne();
   }
 
   private void resume(ResumeRun.Builder resume) {

@@ -308,7 +308,7 @@ final class HistoryCursor implements ScopedState {
   }
 
   /** Commits what must be durable before a step starts, or returns false if there is nothing. */
-  boolean commitBeforeStep(boolean isParallel) {
+  boolean commitBeforeStep(String stepName, boolean isParallel) {
     // The events of an earlier worker's history are not compared, because steps may decode them.
     boolean needsCodecRecord =
         (hasVersionDependentValue || historyLength > 0) && lacksCodecRecord();
@@ -328,11 +328,15 @@ final class HistoryCursor implements ScopedState {
       parkForSharedValue();
       return false;
     }
-    awaitAnswer(drainBuffer(this::addStepStart), replayCost >= BLOCKING_REPLAY_COST);
+    awaitAnswer(
+        drainBuffer(commit -> addStepStart(commit, stepName)), replayCost >= BLOCKING_REPLAY_COST);
     return true;
   }
 
-  private void addStepStart(CommitTask.Builder commit) {
+  private void addStepStart(CommitTask.Builder commit, String stepName) {
+    if (getTask().getVersionConstraints().getDiscardedOutcomeCount() > 0) {
+      commit.setNextStepName(stepName);
+    }
     if (getTask().getRecordsStepStarts()) {
       commit.setStartsStep(true).addAllCalledChangeIds(versions.listCalledChangeIds());
     }
@@ -347,12 +351,13 @@ final class HistoryCursor implements ScopedState {
   }
 
   /** Ends the task with {@code request}. It returns if a later task resumes this handler. */
-  void awaitPermit(PermitRequest request) {
+  void awaitPermit(String stepName, PermitRequest request) {
     // If a replay has outlasted one permit, the next one should find the handler at its step.
     boolean prefersBlocking =
         findPermit() != null || (gate.expectsResumption() && replayCost >= BLOCKING_REPLAY_COST);
     awaitAnswer(
-        drainBuffer(commit -> addStepStart(commit.setPermitRequest(request))), prefersBlocking);
+        drainBuffer(commit -> addStepStart(commit.setPermitRequest(request), stepName)),
+        prefersBlocking);
   }
 
   void onStepStart() {

@@ -8,6 +8,7 @@ import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Step;
+import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
@@ -144,6 +145,87 @@ final class ResetVersionTest {
 
     assertThat(attempts).containsExactly("book", "book");
     assertThat(harness.getResultJson()).isEqualTo("\"paid\"");
+  }
+
+  @Test
+  void changeThatTheDiscardedAttemptsNeverReachedHasItsLatestVersion() {
+    harness.run(
+        (context, unused) -> {
+          try {
+            context.step("charge", String.class, step -> charge(0));
+          } catch (StepFailedException e) {
+            context.step("notify", step -> {});
+            throw e;
+          }
+          int versionSum = context.getVersion("first", 1) + context.getVersion("second", 1);
+          context.step("ship-" + versionSum, step -> attempts.add("ship-" + versionSum));
+          return versionSum;
+        });
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder().setForce(true));
+
+    assertThat(attempts).containsExactly("charge-0", "charge-0", "ship-2");
+  }
+
+  @Test
+  void changeAfterARemovedStepHasItsLatestVersion() {
+    harness.run((context, unused) -> context.step("validate", String.class, step -> charge(0)));
+    harness.deploy((context, unused) -> context.getVersion("later", 1));
+
+    harness.reset(ResetRun.newBuilder());
+
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void chosenVersionOfAParkedRunKeepsAHandledFailure() {
+    harness.run(createFallbackHandler(1));
+    isOutage = false;
+    harness.deploy(createFallbackHandler(0));
+    harness.send(PAYMENT, "paid");
+    var otherChange = NamedNumber.newBuilder().setName("other");
+
+    assertThat(harness.reset(ResetRun.newBuilder().setChosenVersion(otherChange)).getMessage())
+        .contains("no marker of change \"other\"");
+    assertThat(harness.reset(chooseVersion(0)).getResetPosition()).isOne();
+    assertThat(attempts).containsExactly("charge-0");
+  }
+
+  @Test
+  void lastMarkerOfAParkedRunIsNotDiscardedWithoutAChoice() {
+    harness.run(createFallbackHandler(1));
+    harness.deploy(createFallbackHandler(0));
+    harness.send(PAYMENT, "paid");
+
+    assertThat(harness.reset(ResetRun.newBuilder().setPosition(1)).getMessage())
+        .contains("the version of change \"api\"");
+  }
+
+  @Test
+  void choiceEndsWhenCodeWithoutTheCallHasFailedAgain() {
+    harness.run(createHandler(0));
+    harness.send(PAYMENT, "paid");
+    harness.reset(chooseVersion(1));
+    isOutage = false;
+    harness.deploy(createHandler(1));
+
+    harness.reset(ResetRun.newBuilder());
+
+    assertThat(attempts).containsExactly("charge-0", "charge-0", "charge-0");
+  }
+
+  private Workflow<Integer, Integer> createFallbackHandler(int latestVersion) {
+    return (context, unused) -> {
+      try {
+        context.step("charge", String.class, step -> charge(0));
+        return -1;
+      } catch (StepFailedException e) {
+        int version = selectVersion(context, "api", latestVersion);
+        context.waitFor(PAYMENT);
+        return version;
+      }
+    };
   }
 
   private static ResetRun.Builder chooseVersion(int version) {
