@@ -352,6 +352,11 @@ final class AssignmentTable {
                 }));
   }
 
+  boolean hasAssignment(BuildTracker.Build build) {
+    return assignmentsByRunId.values().stream()
+        .anyMatch(assignment -> build.equals(assignment.build));
+  }
+
   /** Parks a run whose commit has a version that is neither certain nor chosen. */
   private boolean tryParkForVersion(Assignment assignment, Command command) {
     String objection =

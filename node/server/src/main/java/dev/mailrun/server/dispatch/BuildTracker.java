@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No such build is missed. A build is active in the log before it receives a task, and becomes
  * inactive only together with the time of its last lost task. A new leader assumes that every
- * active build has just lost tasks. A loss concerns every run that was runnable at its time. That
- * needs no state per run, and one log entry per build and not per task.
+ * active build has just lost tasks, unless it is logged as idle. A loss concerns every run that was
+ * runnable at its time. That needs no state per run, and one log entry per build and not per task.
  *
  * <p>In the same way, a build's record lists a worker as a holder before that receives a task, and
  * until it has left. The next leader's {@link ReclaimWindow} waits for these workers.
@@ -92,7 +93,10 @@ final class BuildTracker {
     for (BuildRecord record : logged.listRecords()) {
       if (record.getActive()) {
         var key = new Key(record.getWorkflow(), record.getBuildId(), record.getProtocolVersion());
-        builds.computeIfAbsent(key, Build::new).onTaskLost();
+        Build build = builds.computeIfAbsent(key, Build::new);
+        if (!record.getIdle()) {
+          build.onTaskLost();
+        }
       }
     }
   }
@@ -140,6 +144,26 @@ final class BuildTracker {
       var key = new Key(workflow, worker.getBuildId(), worker.getProtocolVersion());
       builds.computeIfAbsent(key, Build::new).activate(worker);
     }
+  }
+
+  /** Logs the builds that {@code worker} leaves without a worker and a task as idle. */
+  void onWorkerClosed(WorkerHello worker, Predicate<Build> hasAssignment) {
+    if (!leadership.isActive()
+        || engine.getPolicy().getStateMachineVersion() < VersionRules.FIRST_VERSION) {
+      return;
+    }
+    builds.forEach(
+        (key, build) -> {
+          if (key.buildId().equals(worker.getBuildId())
+              && build.record.getActive()
+              && !build.record.getIdle()
+              && attachedWorkers
+                  .listInstanceIds(key.workflow(), key.buildId(), key.protocolVersion())
+                  .isEmpty()
+              && !hasAssignment.test(build)) {
+            build.propose(build.record.toBuilder().setIdle(true));
+          }
+        });
   }
 
   private BuildRecord getRecord(Key key) {
@@ -268,8 +292,9 @@ final class BuildTracker {
       detachedHolderIds.remove(holderId);
       boolean isNewHolder = !hasHolder(holderId);
       BuildRecord declared = addDeclaration(worker);
-      if (isNewHolder || !record.getActive() || !declared.equals(record)) {
-        BuildRecord.Builder changed = declared.toBuilder().setActive(true).clearDeactivatedAt();
+      if (isNewHolder || !record.getActive() || record.getIdle() || !declared.equals(record)) {
+        BuildRecord.Builder changed =
+            declared.toBuilder().setActive(true).clearIdle().clearDeactivatedAt();
         propose(isNewHolder ? changed.addHolderIds(holderId) : changed);
         activationCount = proposedUpdateCount;
       }
@@ -366,6 +391,7 @@ final class BuildTracker {
         propose(
             record.toBuilder()
                 .setActive(false)
+                .clearIdle()
                 .clearHolderIds()
                 .setDeactivatedAt(logsLastBuilds() ? leadership.getClusterTime() : 0));
       }

@@ -247,6 +247,7 @@ public final class Dispatcher {
    */
   public void detachAfterReconnectPeriod(WorkerSession session) {
     removeSession(session);
+    partitionsById.values().forEach(p -> p.onWorkerClosed(session.hello));
     long lossNanos = loop.getNanoTime();
     loop.schedule(
         MILLISECONDS.toNanos(ReclaimWindow.CONNECT_MILLIS),

@@ -113,6 +113,10 @@ final class PartitionDispatcher implements Leadership.Service {
     activeQueues.remove(queuesByWorkflow.remove(workflow));
   }
 
+  void onWorkerClosed(WorkerHello worker) {
+    builds.onWorkerClosed(worker, getAssignments()::hasAssignment);
+  }
+
   void onBuildAttached(String workflow, WorkerHello worker) {
     builds.onBuildAttached(workflow, worker);
     retryParkedRuns(workflow, worker.getBuildId());

@@ -13,6 +13,7 @@ import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.NamedNumber;
+import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
@@ -150,6 +151,28 @@ class VersionChoiceTest {
     loseTask(createDeclaringHello(), null);
 
     assertThat(passChange()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderChangeIsNoLossForABuildThatHasLeftWithoutATask(boolean returns) {
+    var hello = TestWorker.createHello("old").setProtocolVersion(4);
+    TestWorker worker = attach(hello);
+    var complete = CommitTask.newBuilder().setComplete(Payload.getDefaultInstance());
+    worker.commit(createCommit(worker.takeTasksAfter(5_000).getFirst(), complete));
+    harness.advanceMillis(50);
+    harness.dispatcher.detachAfterReconnectPeriod(worker.session);
+    harness.submit(createStart("later"));
+    harness.advanceMillis(50);
+    if (returns) {
+      worker = attach(hello);
+      assertThat(worker.takeTasksAfter(100)).hasSize(1);
+      harness.dispatcher.detachAfterReconnectPeriod(worker.session);
+    }
+
+    harness.reelect();
+
+    assertThat(passChange()).isEqualTo(returns ? PARKED : 1);
   }
 
   private void resume(ResumeRun.Builder resume) {
