@@ -1,5 +1,7 @@
 package dev.mailrun.sdk.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.sdk.internal.foreign.ForeignHandler;
@@ -65,7 +67,7 @@ final class ChangeDeclarations {
                       BuildIds.getLoader(handlerClass), ChangeDeclarations::findClassPathCalls));
           Class<?> root = findRoot(handlerClass);
           if (root != null) {
-            Map<String, DeclaredChanges> ownCalls = callsByRoot.get(root);
+            Map<String, DeclaredChanges> ownCalls = requireNonNull(callsByRoot.get(root));
             if (ownCalls.keySet().stream().noneMatch(name -> isExtensionPoint(root, name))) {
               callsByRoot.values().forEach(others -> calls.keySet().removeAll(others.keySet()));
             }
