@@ -12,9 +12,9 @@ skip damaged files, and report them to `ScrubService`, which waits for redundanc
 Treating every failed read like a wrong checksum was rejected: an outage of shared storage would make all nodes give up their stores. So the node records which read failed,
 and its next start replaces the store only if that read fails again.
 
-**Test:** `FileSystemDiskTest`, `StoreDirectoryTest`, `WriteAheadLogTest.unreadableSegmentIsCorruption`, and the tests of damage in `ArchiveStoreTest` and `RecordLogStoreTest`.
-No test fails a read of RocksDB.
+That was not enough, and `storage-failed-reads-discard-data.md` replaces these rules for failed reads.
 
-**Cost:** Two failed reads of the log during a start truncate it there, and the replicas become suspect.
+**Test:** `FileSystemDiskTest`, `StoreDirectoryTest`, and the tests of damage in `ArchiveStoreTest` and `RecordLogStoreTest`.
+No test fails a read of RocksDB.
 
 **Open:** Damage that a compaction of RocksDB finds still stops the node at once, since RocksDB then refuses writes.

@@ -3,19 +3,22 @@ package dev.mailrun.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.transport.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Verifies the archive's files in the background, since most of their blocks are otherwise first
  * read when another replica has been lost. Damage stops the node, whose next start refills its
- * store. No request needs the damaged block yet, so that waits until the other replicas are fit.
+ * store. No request needs the damaged block yet, so that waits until the other replicas are fit. A
+ * failed read counts as damage only until it succeeds.
  */
 final class ScrubService {
   private static final Logger LOG = LoggerFactory.getLogger(ScrubService.class);
@@ -40,7 +43,9 @@ final class ScrubService {
   private final Redundancy redundancy;
   private final Consumer<Throwable> onFatalError;
   private long verifiedBytes;
-  private boolean hasFoundDamage;
+
+  /** Written only on the loop. */
+  private volatile @Nullable CorruptionException pendingDamage;
 
   ScrubService(
       EventLoop loop,
@@ -60,7 +65,7 @@ final class ScrubService {
   }
 
   boolean hasFoundDamage() {
-    return hasFoundDamage;
+    return pendingDamage != null;
   }
 
   void scheduleStep() {
@@ -68,6 +73,12 @@ final class ScrubService {
   }
 
   private void executeStep() {
+    CorruptionException pending = pendingDamage;
+    if (pending != null && pending.isReadableAgain()) {
+      LOG.info(
+          "The read of {} succeeds again, so the node keeps its store", pending.getFailedRead());
+      loop.execute(() -> pendingDamage = null);
+    }
     try {
       long sizeBytes = verifyBlocks.applyAsLong(STEP_BYTES);
       loop.execute(
@@ -75,18 +86,21 @@ final class ScrubService {
             verifiedBytes += sizeBytes;
             scheduleStep();
           });
+      return;
     } catch (CorruptionException damage) {
       loop.execute(() -> reportDamage(damage));
+    } catch (FailedReadException e) {
+      loop.execute(() -> reportDamage(e.toDamage()));
     } catch (RuntimeException e) {
       LOG.warn("The verification of the archive has failed, and will be repeated", e);
-      loop.execute(this::scheduleStep);
     }
+    loop.execute(this::scheduleStep);
   }
 
   /** Accepts damage that no request has needed yet. It must be called on the loop. */
   void reportDamage(CorruptionException damage) {
-    if (!hasFoundDamage) {
-      hasFoundDamage = true;
+    if (pendingDamage == null) {
+      pendingDamage = damage;
       LOG.error(
           "{}. Once all other replicas are fit, the node stops, and its next start refills its store",
           damage.getMessage());
@@ -95,6 +109,9 @@ final class ScrubService {
   }
 
   private void stopWhenRedundant(CorruptionException damage, int redundantStepCount) {
+    if (!damage.equals(pendingDamage)) {
+      return;
+    }
     int count = redundancy.canSpareNode().getAsBoolean() ? redundantStepCount + 1 : 0;
     if (count > MIN_REDUNDANT_STEPS + STEPS_PER_NODE * redundancy.nodeIndex().getAsInt()) {
       onFatalError.accept(damage);

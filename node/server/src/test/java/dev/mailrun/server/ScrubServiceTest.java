@@ -4,12 +4,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.FailedRead;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.transport.ManualEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ScrubServiceTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -50,6 +55,27 @@ class ScrubServiceTest {
     loop.advance(SECONDS.toNanos(2));
 
     assertThat(service.getVerifiedBytes()).isPositive();
+    assertThat(stoppedIndexes).isEmpty();
+  }
+
+  @Test
+  void readThatSucceedsAgainCancelsTheStop(@TempDir Path directory) throws IOException {
+    // A directory can be opened, and every read of it fails.
+    Path file = Files.createDirectory(directory.resolve("probe"));
+    ScrubService service = startService(0);
+    arePeersFit = false;
+    service.reportDamage(
+        new FailedReadException("cannot read", new IOException(), new FailedRead(file, 0, 6))
+            .toDamage());
+    loop.advance(SECONDS.toNanos(60));
+    assertThat(service.hasFoundDamage()).isTrue();
+
+    Files.delete(file);
+    Files.writeString(file, "intact");
+    arePeersFit = true;
+    loop.advance(SECONDS.toNanos(60));
+
+    assertThat(service.hasFoundDamage()).isFalse();
     assertThat(stoppedIndexes).isEmpty();
   }
 

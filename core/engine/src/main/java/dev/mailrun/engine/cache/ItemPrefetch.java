@@ -59,9 +59,14 @@ public final class ItemPrefetch {
     } catch (RecordingReader.ReservationRefusedException e) {
       values = Map.of();
     } catch (RuntimeException e) {
+      // Corruption or an I/O error must not make the engine's thread repeat the blocking read. A
+      // store that is closed throws an IllegalStateException.
+      if (reader.isReadingStore && !(e instanceof IllegalStateException)) {
+        throw e;
+      }
       // The store is at another checkpoint than the record, so an item may be missing or belong to
-      // a later run with the same ID. The values so far are valid, and a real error, such as
-      // corruption, recurs in the operation itself.
+      // a later run with the same ID. The values so far are valid, and a real error recurs in the
+      // operation itself.
     }
   }
 

@@ -36,6 +36,10 @@ final class RecordingReader implements KeyValueReader {
   private final KeyValueReader store;
   private final LongPredicate tryReserve;
   private final Map<ItemKey, byte @Nullable []> values = new HashMap<>();
+
+  /** Remains true if the store has thrown from {@link #get}. */
+  boolean isReadingStore;
+
   private int numberedReadCount;
   private int rangeReadCount;
   private long loadedBytes;
@@ -54,6 +58,7 @@ final class RecordingReader implements KeyValueReader {
   public byte @Nullable [] get(Table table, byte[] key) {
     var itemKey = new ItemKey(table, key);
     if (!values.containsKey(itemKey)) {
+      isReadingStore = true;
       if (table == Table.OVERFLOW
           && RunItems.isNumbered(key)
           && ++numberedReadCount > POINT_READ_COUNT
@@ -62,6 +67,7 @@ final class RecordingReader implements KeyValueReader {
       } else {
         keepValue(table, key, store.get(table, key));
       }
+      isReadingStore = false;
     }
     return values.get(itemKey);
   }

@@ -16,6 +16,7 @@ import dev.mailrun.server.objectstore.ObjectStore;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.server.partition.Partitions;
 import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.client.ClusterClient;
 import dev.mailrun.transport.peer.PeerChannel;
@@ -310,6 +311,8 @@ public final class BackupService {
       return ChangeReader.trimRows(storage.store(), positions, logTime, TRIM_BATCH_SIZE);
     } catch (CorruptionException damage) {
       loop.execute(() -> reportDamage(damage));
+    } catch (FailedReadException e) {
+      loop.execute(() -> reportDamage(e.toDamage()));
     } catch (RuntimeException e) {
       LOG.warn("The change journal cannot be trimmed", e);
     }

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -252,6 +253,8 @@ public final class BackupSession {
     releaseSnapshot();
     if (cause instanceof CorruptionException damage) {
       onDamage.accept(damage);
+    } else if (cause instanceof FailedReadException readFailure) {
+      onDamage.accept(readFailure.toDamage());
     }
     callback.accept(null);
   }

@@ -4,11 +4,12 @@ import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.disk.FailedReadException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,8 +37,11 @@ final class ArchiveMaintenance {
   private @Nullable ArchiveScrub scrub;
   private volatile @Nullable CorruptionException damage;
 
+  /** A failed read, which is forgotten once it succeeds. */
+  private volatile @Nullable CorruptionException readFailure;
+
   /** The inputs of the merges that have met damage. They still expire. */
-  private final Set<ArchiveFile> unmergeableFiles = new HashSet<>();
+  private final Set<ArchiveFile> unmergeableFiles = ConcurrentHashMap.newKeySet();
 
   /**
    * Creates an instance without a merge in progress.
@@ -64,9 +68,18 @@ final class ArchiveMaintenance {
     this.retireFile = retireFile;
   }
 
-  /** May be called from any thread. */
+  /** Resumes the skipped merges if a failed read now succeeds. May be called from any thread. */
   @Nullable CorruptionException findDamage() {
-    return damage;
+    CorruptionException failure = readFailure;
+    if (failure != null && failure.isReadableAgain()) {
+      readFailure = null;
+      unmergeableFiles.clear();
+    }
+    return damage != null ? damage : readFailure;
+  }
+
+  void reportFailedRead(FailedReadException failure) {
+    readFailure = failure.toDamage();
   }
 
   ArchiveFileWriter createWriter(FileKind kind, long maxKeyCount) {
@@ -186,6 +199,11 @@ final class ArchiveMaintenance {
       unmergeableFiles.addAll(merge.listInputFiles());
       abandonMerge(merge);
       return 0;
+    } catch (FailedReadException e) {
+      unmergeableFiles.addAll(merge.listInputFiles());
+      reportFailedRead(e);
+      abandonMerge(merge);
+      return 0;
     }
     if (merge.isDone()) {
       ArchiveFile file = merge.writer.finishFile();
@@ -213,6 +231,9 @@ final class ArchiveMaintenance {
         scrub.continueScrub(maxBytes);
       } catch (CorruptionException e) {
         stopScrub(e);
+      } catch (FailedReadException e) {
+        reportFailedRead(e);
+        scrub.restartStage();
       }
       scrub = scrub.isDone() ? null : scrub;
     }

@@ -23,12 +23,17 @@ final class ArchiveScrub {
     }
   }
 
-  private final GarbageScan scan;
+  private final ArchiveVersion version;
   private final ArrayDeque<ScannedFile> remainingFiles;
   private final Function<ArchiveFile, @Nullable Copy> beginCopy;
   private final BiConsumer<ArchiveFile, @Nullable ArchiveFile> replaceFile;
+  private GarbageScan scan;
   private @Nullable Copy copy;
   private boolean isStopped;
+
+  /** Unlike {@link GarbageScan#isDone}, it is right after a read has interrupted the scan. */
+  private boolean isScanning;
+
   private @Nullable FileCursor cursor;
   private int rowNumber;
 
@@ -42,9 +47,11 @@ final class ArchiveScrub {
       ArchiveVersion version,
       Function<ArchiveFile, @Nullable Copy> beginCopy,
       BiConsumer<ArchiveFile, @Nullable ArchiveFile> replaceFile) {
+    this.version = version;
     this.beginCopy = beginCopy;
     this.replaceFile = replaceFile;
     scan = new GarbageScan(version);
+    isScanning = !scan.isDone();
     remainingFiles = new ArrayDeque<>(scan.files);
   }
 
@@ -59,7 +66,7 @@ final class ArchiveScrub {
 
   /** Returns whether the scrub is reading all its files side by side. */
   boolean isScanning() {
-    return !isStopped && !scan.isDone();
+    return !isStopped && isScanning;
   }
 
   /** Leaves out {@code files}, which are dropped whole. The scrub must not be scanning them. */
@@ -76,6 +83,16 @@ final class ArchiveScrub {
     abandonCopy();
   }
 
+  /** Makes the scan, or else the current copy, begin again, since a read of it has failed. */
+  void restartStage() {
+    abandonCopy();
+    if (isScanning) {
+      scan = new GarbageScan(version);
+      remainingFiles.clear();
+      remainingFiles.addAll(scan.files);
+    }
+  }
+
   private void abandonCopy() {
     if (copy != null) {
       copy.writer().deleteFile();
@@ -88,8 +105,9 @@ final class ArchiveScrub {
     if (isStopped) {
       return;
     }
-    if (!scan.isDone()) {
+    if (isScanning) {
       scan.scanRows(maxBytes);
+      isScanning = !scan.isDone();
       return;
     }
     remainingFiles.removeIf(scanned -> scanned.garbageRows.isEmpty());

@@ -15,6 +15,7 @@ import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreKeys;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -408,6 +409,11 @@ public class ArchiveStore implements StateStore {
     }
   }
 
+  /** Makes {@link #findDamage} report {@code failure} until its read succeeds. */
+  public void reportFailedRead(FailedReadException failure) {
+    maintenance.reportFailedRead(failure);
+  }
+
   @Override
   public @Nullable CorruptionException findDamage() {
     CorruptionException damage = maintenance.findDamage();
@@ -428,6 +434,8 @@ public class ArchiveStore implements StateStore {
       }
     } catch (CorruptionException e) {
       runLocked(maintenanceLock, () -> maintenance.stopScrub(e));
+    } catch (FailedReadException e) {
+      reportFailedRead(e);
     }
   }
 

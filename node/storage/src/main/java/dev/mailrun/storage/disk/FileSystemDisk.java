@@ -239,7 +239,7 @@ public final class FileSystemDisk implements Disk {
       return true;
     }
 
-    /** A read of an open file that fails twice is damage. */
+    /** Repeats a failed read once. */
     private int readPart(long offset, ByteBuffer buffer) {
       for (boolean isRetry = false; ; isRetry = true) {
         try {
@@ -248,7 +248,7 @@ public final class FileSystemDisk implements Disk {
           throw wrapError("read", path, e);
         } catch (IOException e) {
           if (isRetry) {
-            throw new CorruptionException(
+            throw new FailedReadException(
                 "cannot read " + path + " at offset " + offset + ": " + e,
                 e,
                 new FailedRead(path, offset, buffer.remaining()));

@@ -1,6 +1,8 @@
 package dev.mailrun.storage.disk;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,7 +58,11 @@ final class MemoryFile {
 
   boolean read(int offset, ByteBuffer buffer) {
     if ((long) offset + buffer.remaining() > readableBytes) {
-      throw new CorruptionException("injected failure of a read at offset " + offset);
+      // No file has this path, so FailedRead.failsAgain returns false.
+      throw new FailedReadException(
+          "injected failure of a read at offset " + offset,
+          new IOException("EIO"),
+          new FailedRead(Path.of("memory-disk-file"), offset, buffer.remaining()));
     }
     if (offset < size) {
       buffer.put(bytes, offset, Math.min(buffer.remaining(), size - offset));

@@ -1,13 +1,14 @@
 package dev.mailrun.storage.recordlog;
 
 import dev.mailrun.storage.disk.CorruptionException;
+import dev.mailrun.storage.disk.FailedReadException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class RecordCleaner {
   private volatile @Nullable CorruptionException damage;
 
   /** These are not cleaned. Their intact records can still be read and replaced. */
-  private final Set<Integer> damagedSegmentIds = new HashSet<>();
+  private final Set<Integer> damagedSegmentIds = ConcurrentHashMap.newKeySet();
 
   private @Nullable RecordSegment victim;
   private long[] locations = {};
@@ -77,8 +78,14 @@ final class RecordCleaner {
     scrubEndId = log.manifest.getNextSegmentId();
   }
 
-  /** May be called from any thread. */
+  /** Resumes the skipped segments if a failed read now succeeds. May be called from any thread. */
   @Nullable CorruptionException findDamage() {
+    CorruptionException known = damage;
+    if (known != null && known.isReadableAgain()) {
+      // The reverse of the order in skipVictim, so that no segment is skipped without a report.
+      damage = null;
+      damagedSegmentIds.clear();
+    }
     return damage;
   }
 
@@ -122,13 +129,15 @@ final class RecordCleaner {
               locations, nextIndex, (entry, value) -> records.add(Map.entry(entry, value)));
     } catch (CorruptionException e) {
       skipVictim(segment, e);
+    } catch (FailedReadException e) {
+      skipVictim(segment, e.toDamage());
     }
     return records;
   }
 
   private void skipVictim(RecordSegment segment, CorruptionException found) {
-    damage = found;
     damagedSegmentIds.add(segment.id);
+    damage = found;
     victim = null;
   }
 
@@ -166,6 +175,8 @@ final class RecordCleaner {
                   liveLocations.add(entries.getLong(offset + RecordEntry.LOCATION_OFFSET)));
         } catch (CorruptionException e) {
           skipVictim(victim, e);
+        } catch (FailedReadException e) {
+          skipVictim(victim, e.toDamage());
         }
       }
       locations = liveLocations.build().toArray();
@@ -182,7 +193,10 @@ final class RecordCleaner {
                 segment -> segment.id < scrubEndId && !damagedSegmentIds.contains(segment.id))) {
       return segment -> segment.id < scrubEndId ? getAge(segment) : 0;
     }
-    scrubEndId = 0;
+    if (scrubEndId > 0
+        && log.manifest.getSegments().stream().noneMatch(segment -> segment.id < scrubEndId)) {
+      scrubEndId = 0;
+    }
     if (hasExcessGarbage()) {
       return this::computeBenefitPerCost;
     }

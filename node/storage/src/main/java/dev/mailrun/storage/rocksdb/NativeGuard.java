@@ -2,6 +2,7 @@ package dev.mailrun.storage.rocksdb;
 
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.FailedRead;
+import dev.mailrun.storage.disk.FailedReadException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -86,9 +87,9 @@ final class NativeGuard {
     String message = "RocksDB: " + error.getMessage();
     Matcher read = FAILED_READ.matcher(message);
     if (read.find()) {
-      return new CorruptionException(
+      return new FailedReadException(
           message,
-          error,
+          new IOException(error),
           read.group(1) == null
               ? new FailedRead(Path.of(read.group(3)), 0, Long.MAX_VALUE)
               : new FailedRead(

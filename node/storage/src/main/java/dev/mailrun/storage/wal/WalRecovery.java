@@ -1,7 +1,6 @@
 package dev.mailrun.storage.wal;
 
 import com.google.protobuf.ByteString;
-import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <tr><td>The newest segment's batches end at or after its synced position<td>INTACT
  *   <tr><td>The same, followed by records of an incomplete batch<td>TORN_TAIL
  *   <tr><td>A segment's batches end before its synced position<td>CORRUPT
- *   <tr><td>A segment's header is invalid, or a read of a segment fails<td>CORRUPT
+ *   <tr><td>A segment's header is invalid<td>CORRUPT
  *   <tr><td>No segment begins at the start position, or where the previous one ends<td>CORRUPT
  *   <tr><td>The newest segment is sealed<td>CORRUPT
  * </table>
@@ -132,7 +131,7 @@ public final class WalRecovery {
     for (long basePosition : WalSegment.listBasePositions(disk)) {
       WalSegment segment = WalSegment.open(disk, basePosition);
       try (Disk.OpenFile _ = segment.file()) {
-        WalSegment.Header header = tryReadHeader(segment);
+        WalSegment.Header header = segment.readHeader();
         headers.put(basePosition, header);
         // Without a readable header, the log is assumed to start at its first file.
         long knownStart = header != null ? header.startPosition() : headers.firstKey();
@@ -140,14 +139,6 @@ public final class WalRecovery {
       }
     }
     return headers;
-  }
-
-  private static WalSegment.@Nullable Header tryReadHeader(WalSegment segment) {
-    try {
-      return segment.readHeader();
-    } catch (CorruptionException unreadable) {
-      return null;
-    }
   }
 
   private void replaySegment(long basePosition, WalSegment.Header header, RecordVisitor visitor) {
@@ -172,22 +163,15 @@ public final class WalRecovery {
           Status.CORRUPT,
           "%s is valid up to position %d but was synced up to %d"
               .formatted(WalSegment.getPath(basePosition), endPosition, header.syncedPosition()));
-    } else if (!batch.isEmpty() && status != Status.CORRUPT) {
+    } else if (!batch.isEmpty()) {
       setFinding(Status.TORN_TAIL, "the unsynced batch at position " + endPosition + " is torn");
     }
   }
 
   /** Rejects the remains of a recycled file, and of a batch that an earlier recovery discarded. */
-  private @Nullable WalRecord readLiveRecord(
+  private static @Nullable WalRecord readLiveRecord(
       WalRecord.Source source, WalSegment segment, WalSegment.Header header, long position) {
-    WalRecord record;
-    try {
-      record = WalRecord.read(source, segment.getOffset(position), position);
-    } catch (CorruptionException unreadable) {
-      // Records beyond the header's synced position may have been synced too.
-      setFinding(Status.CORRUPT, String.valueOf(unreadable.getMessage()));
-      return null;
-    }
+    WalRecord record = WalRecord.read(source, segment.getOffset(position), position);
     boolean live =
         record != null && (position < header.syncedPosition() || record.nonce() == header.nonce());
     return live ? record : null;

@@ -644,6 +644,28 @@ class ArchiveStoreTest {
     assertThat(listFiles()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void scrubEndsOnceAFailedReadSucceeds(int earlierFlushCount) {
+    writeRuns(0, 2_000);
+    flushUntilIdle();
+    writeRuns(0, 1);
+    flushUntilIdle();
+    store.beginScrub();
+    IntStream.range(0, earlierFlushCount).forEach(_ -> store.flush());
+    listFiles().forEach(name -> disk.failReads(ArchiveStore.DIRECTORY + "/" + name, 0));
+    IntStream.range(0, 100).forEach(_ -> store.flush());
+    assertThat(store.isScrubbing()).isTrue();
+
+    listFiles()
+        .forEach(name -> disk.failReads(ArchiveStore.DIRECTORY + "/" + name, Long.MAX_VALUE));
+    IntStream.range(0, 1_000).forEach(_ -> store.flush());
+
+    assertThat(store.isScrubbing()).isFalse();
+    assertThat(store.findDamage()).isNull();
+    assertReadsMatch(store, expectedRows);
+  }
+
   @Test
   void eachFlushOfAScrubExecutesABoundedPartOfItsPreparation() {
     var pageCount = new AtomicInteger();

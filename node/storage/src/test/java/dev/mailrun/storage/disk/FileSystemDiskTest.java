@@ -11,20 +11,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class FileSystemDiskTest {
   @Test
-  void failedReadIsDamageUnlessTheFileIsClosed(@TempDir Path directory) throws Exception {
+  void failedReadIsReportedWithItsExtentAndIsNoCorruption(@TempDir Path directory)
+      throws Exception {
     // The kernel fails every read of a pipe at an offset.
     Path pipe = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     Disk.OpenFile file = new FileSystemDisk(directory).open("pipe");
 
     try (file) {
-      assertThatExceptionOfType(CorruptionException.class)
+      assertThatExceptionOfType(FailedReadException.class)
           .isThrownBy(() -> file.read(4, ByteBuffer.allocate(8)))
-          .extracting(CorruptionException::getFailedRead)
+          .extracting(FailedReadException::getFailedRead)
           .isEqualTo(new FailedRead(pipe, 4, 8));
     }
 
     assertThatExceptionOfType(UncheckedIOException.class)
-        .isThrownBy(() -> file.read(4, ByteBuffer.allocate(8)));
+        .isThrownBy(() -> file.read(4, ByteBuffer.allocate(8)))
+        .isNotInstanceOf(FailedReadException.class);
   }
 }

@@ -146,6 +146,29 @@ class RecordLogStoreTest extends StateStoreContract {
   }
 
   @Test
+  void scrubEndsOnceAFailedReadSucceeds() {
+    StateStore store = openStore();
+    putRun(store, 0, 1);
+    String path = listPaths().getFirst();
+    store.beginScrub();
+    disk.failReads(path, 0);
+    for (int version = 1; version <= 100; version++) {
+      putRun(store, 1, version);
+      store.flush();
+    }
+    assertThat(store.isScrubbing()).isTrue();
+
+    disk.failReads(path, Long.MAX_VALUE);
+    assertThat(store.findDamage()).isNull();
+    for (int count = 0; count < 100; count++) {
+      store.flush();
+    }
+
+    assertThat(store.isScrubbing()).isFalse();
+    assertThat(store.get(Table.RUNS, encodeKey(0))).isEqualTo(encodeValue(1));
+  }
+
+  @Test
   void writesFailAfterAFailedWrite() {
     StateStore store = openStore();
     disk.setCapacityBytes(0);

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.mailrun.storage.disk.Checksums;
 import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.storage.wal.WalRecovery.Status;
@@ -189,12 +190,14 @@ class WriteAheadLogTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, WalSegment.HEADER_BYTES})
-  void unreadableSegmentIsCorruption(int firstUnreadableOffset) {
+  void failedReadEndsRecoveryAndDiscardsNothing(int firstUnreadableOffset) {
     appendRecords(openLog(disk), 1);
 
     disk.failReads(findSegment(0), firstUnreadableOffset);
+    assertThatThrownBy(() -> openLog(disk)).isInstanceOf(FailedReadException.class);
 
-    assertThat(replay(disk).getStatus()).isEqualTo(Status.CORRUPT);
+    disk.failReads(findSegment(0), Long.MAX_VALUE);
+    assertThat(replay(disk).getStatus()).isEqualTo(Status.INTACT);
   }
 
   @Test
