@@ -32,7 +32,7 @@ A worker of 0.4.0 declares nothing. Nor does the ledger know a build that it has
 version 0, so the rule holds for a worker of any release. `mailrun versions set` was considered as the way out. Its choices are cluster settings that outlive their occasion, so
 `resume --choose-version` stores the choice in the run, where it is used once.
 
-A class that only another workflow's handler refers to, and that this workflow reaches through a generic interface such as `Function`, is missed ([other interfaces](bugs/versions-08-injected-call-is-not-declared.md) are not). So is Python code that is imported after the worker starts, outside the handlers' packages.
+A class that only another workflow's handler refers to, and that this workflow reaches through an interface, is missed unless [the interface takes the context](bugs/versions-08-injected-call-is-not-declared.md). So is Python code that is imported after the worker starts, outside the handlers' packages.
 
 ## Resets
 

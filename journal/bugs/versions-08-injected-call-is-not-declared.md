@@ -6,8 +6,8 @@
 
 **Cause:** A workflow omitted the classes that another handler refers to. For a lambda those include everything that its class wires.
 
-**Fix:** A workflow that refers to an overridable method with a `WorkflowContext` parameter declares all calls on the class path.
+**Fix:** A workflow that refers to an overridable method with a `WorkflowContext` parameter, or has a field for a workflow or a function of the context, declares all calls on the class path.
 
 **Test:** `BuildIdsTest.workflowDeclaresTheCallsOfAnInjectedImplementation`.
 
-**Cost:** Such a workflow records the starts of its steps for as long as another workflow has a call. Injection through a generic interface is still missed.
+**Cost:** Such a workflow records the starts of its steps for as long as another workflow has a call. Injected code that gets the context only inside another object is still missed.

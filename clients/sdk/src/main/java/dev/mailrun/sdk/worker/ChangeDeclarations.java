@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.sdk.internal.foreign.ForeignHandler;
+import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
@@ -82,7 +84,8 @@ final class ChangeDeclarations {
   }
 
   /**
-   * Returns whether a subtype of the class {@code name} can be passed a {@link WorkflowContext}.
+   * Returns whether a subtype or a field of the class {@code name} can be passed a {@link
+   * WorkflowContext}.
    */
   private static boolean isExtensionPoint(Class<?> root, String name) {
     ClassLoader loader = BuildIds.getLoader(root);
@@ -91,6 +94,9 @@ final class ChangeDeclarations {
     }
     try {
       Class<?> type = Class.forName(name.replace('/', '.'), false, loader);
+      if (Stream.of(type.getDeclaredFields()).anyMatch(ChangeDeclarations::holdsHandlerCode)) {
+        return true;
+      }
       // The handler's own class is not replaced by a subclass.
       return !type.equals(root)
           && !Modifier.isFinal(type.getModifiers())
@@ -98,9 +104,18 @@ final class ChangeDeclarations {
               .filter(method -> (method.getModifiers() & NOT_OVERRIDABLE) == 0)
               .anyMatch(
                   method -> List.of(method.getParameterTypes()).contains(WorkflowContext.class));
-    } catch (ClassNotFoundException | LinkageError e) {
+    } catch (ClassNotFoundException | TypeNotPresentException | LinkageError e) {
       return true;
     }
+  }
+
+  /** Returns whether the type of {@code field} is a workflow, or has the context as an argument. */
+  private static boolean holdsHandlerCode(Field field) {
+    String typeName = field.getGenericType().getTypeName();
+    return typeName.contains(Workflow.class.getName() + "<")
+        || field.getType().equals(Workflow.class)
+        || (typeName.contains(WorkflowContext.class.getName())
+            && !field.getType().equals(WorkflowContext.class));
   }
 
   /** Returns the class that contains a lambda, or that a generated subclass extends, or null. */

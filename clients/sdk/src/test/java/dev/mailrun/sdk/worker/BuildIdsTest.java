@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BuildIdsTest {
@@ -79,8 +80,16 @@ final class BuildIdsTest {
     }
   }
 
-  @Test
-  void workflowDeclaresTheCallsOfAnInjectedImplementation() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Screening | screenOrder(context)",
+        "java.util.function.Function<WorkflowContext, Integer> | apply(context)",
+        "Workflow<Void, Integer> | run(context, input)"
+      })
+  void workflowDeclaresTheCallsOfAnInjectedImplementation(String type, String call)
+      throws Exception {
     compileSources(
         """
         package shop;
@@ -91,13 +100,17 @@ final class BuildIdsTest {
           public static final Object OTHER = WorkflowDefinition.of("ping", Void.class, (c, i) -> 0);
         }
         interface Screening { int screenOrder(WorkflowContext context); }
-        class Sanctions implements Screening {
+        class Sanctions
+            implements Screening, java.util.function.Function<WorkflowContext, Integer>, Workflow<Void, Integer> {
           public int screenOrder(WorkflowContext context) { return context.getVersion("own", 1); }
+          public Integer apply(WorkflowContext context) { return screenOrder(context); }
+          public Integer run(WorkflowContext context, Void input) { return screenOrder(context); }
         }
-        record Shipment(Screening screening) implements Workflow<Void, Integer> {
-          public Integer run(WorkflowContext context, Void input) { return screening.screenOrder(context); }
+        record Shipment(%s screening) implements Workflow<Void, Integer> {
+          public Integer run(WorkflowContext context, Void input) throws Exception { return screening.%s; }
         }
-        """,
+        """
+            .formatted(type, call),
         formatRules(1));
     try (var loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
       Class<?> orders = loader.loadClass("shop.Orders");

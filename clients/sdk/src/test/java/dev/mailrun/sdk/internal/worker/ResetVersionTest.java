@@ -13,6 +13,7 @@ import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -166,6 +167,27 @@ final class ResetVersionTest {
     harness.reset(ResetRun.newBuilder().setForce(true));
 
     assertThat(attempts).containsExactly("charge-0", "charge-0", "ship-2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "Version 0 leads to a step whose name the failure path has too",
+      messagePattern = "the version of the unreached change")
+  void unreachedChangeBeforeAStepOfTheFailurePathHasItsLatestVersion() {
+    harness.run(
+        (context, unused) -> {
+          try {
+            context.step("charge", String.class, step -> charge(0));
+            return context.getVersion("later", 1);
+          } finally {
+            context.step("release", step -> {});
+          }
+        });
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder().setForce(true));
+
+    assertThat(harness.getResultJson()).as("the version of the unreached change").isEqualTo("1");
   }
 
   @Test
