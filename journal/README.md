@@ -154,6 +154,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [What the fixes cost together](cost-of-the-fixes.md)
 - [What the fixes and the new structure of 0.4.0 cost the main job](cost-of-version-4.md)
 - [Performance of 0.4.0](performance-0.4.0.md)
+- [What the fixes of 0.5.0 cost the main job](cost-of-the-fixes-0.5.0.md)
 
 ## Tests and reviews
 
@@ -187,3 +188,5 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Independent review of changed tests](test-review.md)
 - [Trial: a return-and-refund flow](return-and-refund-trial.md)
 - [Fuzzing the engine](engine-fuzzer.md)
+- [Review of the tests and promises that 0.5.0 changed](review-of-changed-tests-0.5.0.md)
+- [One workload for features together](combined-workload.md)

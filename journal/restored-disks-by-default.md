@@ -79,3 +79,5 @@ That failure of `mixed-speeds` was open in 0.4.0, at 1 of 22 and 1 of about 70 s
 The simulator gives every node a state disk, so a slow core now handles a second answer and a second completion for each batch. I did not trace whether that is the cause.
 
 The pinned seed of `no-worker-path`, 42006712, no longer fails, because its timing has shifted. 3,100 further seeds did not show its bug, which [a test without a seed](bugs/k54-gossip-in-phase.md) now covers.
+
+A client that knows only one of two rebooted nodes costs up to 0.5 s more than one that knows both, because the second node counts after the first.

@@ -36,7 +36,7 @@ final class RebootScenarios {
 
   /**
    * Some or all other machines reboot, and the workers may too. A group may need the operator only
-   * if the workers and a quorum of its voters have rebooted.
+   * if the workers and all nodes have rebooted.
    */
   static void rebootBesideDeadNode(Simulation simulation) {
     var scenario = startUnderLoad(simulation);
@@ -46,7 +46,7 @@ final class RebootScenarios {
     nodes.subList(0, rebootCount).forEach(SimulatedNode::losePower);
     if (simulation.random.nextBoolean()) {
       simulation.cluster.getWorkers().forEach(SimulatedWorker::losePower);
-      if (rebootCount > simulation.cluster.getShape().replicationFactor() / 2) {
+      if (rebootCount == nodes.size()) {
         nodes.forEach(SimulatedNode::start);
         simulation.scheduler.runFor(SERVICE_TIMEOUT);
         scenario.confirmDisks();

@@ -43,6 +43,21 @@ class DiskVerificationTest {
     cluster.runFor(300);
   }
 
+  @Test
+  void clientOfBothNodesVerifiesThemAfterAPowerLossOfAll() {
+    cluster.write(100);
+    SyncMark secondMark = getMark(second);
+    SyncMark thirdMark = getMark(third);
+    cluster.nodes.forEach(TestNode::losePower);
+    second.start();
+    third.start();
+    second.host.getDiskVerifier().onClientMark(secondMark, true);
+    third.host.getDiskVerifier().onClientMark(thirdMark, true);
+
+    assertThat(cluster.tryWrite(1_900)).as("progress before the timeout").isFalse();
+    assertThat(cluster.tryWrite(1_100)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void clientOfOneNodeVerifiesTwoNodesAfterAPowerLossOfAll(int nodeId) {

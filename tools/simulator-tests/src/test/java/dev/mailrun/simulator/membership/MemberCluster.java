@@ -165,6 +165,10 @@ final class MemberCluster {
   void verifyKeys() {
     writing = false;
     runSeconds(5);
+    if (hasPendingMove()) {
+      waitUntil("no move is pending", () -> !hasPendingMove());
+      runSeconds(5);
+    }
     ClusterMap map = getMap();
     assertThat(committedKeys).isNotEmpty();
     for (ByteString key : committedKeys) {
@@ -179,16 +183,15 @@ final class MemberCluster {
               .filter(node -> node.store.get(Table.RUNS, key.toByteArray()) != null)
               .map(node -> node.member.getNodeId())
               .toList();
-      // The controller may have begun another move, whose destination has a part of the keys.
       assertThat(holderIds)
-          .filteredOn(
-              id ->
-                  partition.getReplicaNodeIdsList().contains(id)
-                      || !partition.getTargetNodeIdsList().contains(id))
           .as("holders of a key in partition %d", partition.getId())
           .containsExactlyInAnyOrderElementsOf(partition.getReplicaNodeIdsList());
     }
     writing = true;
+  }
+
+  private boolean hasPendingMove() {
+    return getMap().getPartitionsList().stream().anyMatch(p -> p.getTargetNodeIdsCount() > 0);
   }
 
   /** Returns the running node that leads the group, or null. */
