@@ -12,11 +12,10 @@ All runs had 2,000 steps unless noted, and were single runs on a machine that ot
 | Priorities that are lowered beforehand, in that program | 0.02 s with nice 19, and 0.03 to 0.37 s with the others |
 | Priorities beforehand in the worker, with weights of 1/n or 1/n² | Failed. The loop was not waiting for a core, but asleep |
 | Also 125 starts a second on each core until steps are measured | Passed one core, 2 s, 30 ms (1,500 steps). Failed one core, 12 s, 15 ms |
-| **Also 40 starts a second** | Passed one core, 12 s, 15 ms, and two cores, 8 s, 20 ms |
+| Also 40 starts a second | Passed one core, 12 s, 15 ms, and two cores, 8 s, 20 ms |
 
 The wrong guess was that priority is enough. `-Xlog:handshake` showed a deoptimization that took 7.3 s: it waits until every runnable
-thread has had a slice. Code that runs for the first time causes those, and the loop's silence coincided with it. So the pile must stay small, and
-the priority only covers piles that pacing cannot prevent.
+thread has had a slice. Code that runs for the first time causes those, and the loop's silence coincided with it. So the pile must stay small.
 
 Not built:
 
@@ -26,5 +25,34 @@ Not built:
 - **A worker timeout that grows with the steps in progress** would close the remaining case. It changes leases on both sides, and delays the
   timeouts whose tasks went to a worker that has really frozen.
 
-A thread cannot raise its priority again without privileges, so a thread whose priority is too low for the load ends when it is idle. The loop
-submits jobs without waiting for the pool's lock, whose holder may have a low priority.
+## Removing the priorities
+
+A tester then found four regressions against 0.4.0 in ordinary use (`bugs/fix-worker-01` to `04`). Three measures acted on more than the steps that
+cause the pile, and one outlasted them.
+
+| Measure | Harm | Now |
+|---|---|---|
+| Lower priorities | Handlers starved beside any thread of normal priority, and steps repeated | Deleted |
+| Steps that compute after blocking count against the pool's limit | Five long steps stopped every handler of their workflow | 16 for each core suspend paced starts only |
+| A pacer's queue limits its workflow's tasks | Timeouts did not reach an idle worker | Deleted |
+| The CPU estimate lasts until the next step ends | Four starts a second on an idle core | After a second without a sample, at least 40 start on each core |
+
+Rejected by reasoning, without a run:
+
+- **No pacing while the cores are idle.** A backlog of steps that block for 12 s leaves them idle for 12 s, so all would start and wake up together.
+- **Not counting resumed steps at all.** At 40 starts a second, steps of 250 ms slow each other so much that none ends, so none is measured.
+- **Capping the estimate at 25 ms for good.** Steps of 50 ms would start at twice the rate at which they end, however long they had been measured.
+
+Single runs at a machine load of about 100 to 150; no step repeated in any:
+
+| Backlog of 2,000 steps | Duration | Most runnable threads | The loop's total wait for a core | Worker losses |
+|---|---|---|---|---|
+| Two cores, 1 s, 20 ms, with priorities | 37 s | 168 | 5.8 s | 0 |
+| The same without them, first run | 33 s | 256 | 12.5 s | 1 |
+| Second run | 34 s | 279 | 14.7 s | 0 |
+| Third run | 32 s | 213 | 15.3 s | 0 |
+| Two cores, 1 s, 150 ms, 1,500 steps | 130 s | 156 | 36.9 s | 0 |
+| Two cores, 8 s, 20 ms | 44 s | 147 | 14.6 s | 0 |
+| One core, 12 s, 15 ms | 58 s | 133 | 22.6 s | 0 |
+
+The cause of the one loss was not identified. A build was using some of the nodes' cores at the time.

@@ -386,7 +386,6 @@ final class ActiveTask implements TaskOwner {
     withdrawal = List.of();
     runningPacer = admittingPacer;
     admittingPacer = null;
-    StepThread.beginStep();
     stepStartCpuNanos = runningPacer == null ? -1 : runningPacer.beginMeasurement();
   }
 
@@ -397,7 +396,6 @@ final class ActiveTask implements TaskOwner {
 
   @Override
   public void onDecision(Decision decision) {
-    StepThread.endStep();
     workflow.recordResults(decision.commands());
     if (runningPacer != null && stepStartCpuNanos >= 0) {
       runningPacer.endMeasurement(stepStartCpuNanos);

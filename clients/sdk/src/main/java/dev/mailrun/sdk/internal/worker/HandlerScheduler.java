@@ -142,24 +142,12 @@ final class HandlerScheduler {
     return countAcceptableTasks(
         runningCountByWorkflow.getOrDefault(workflow, 0) + (queued == null ? 0 : queued.size()),
         taskCountByWorkflow.getOrDefault(workflow, 0),
-        Math.min(freeCount, countStartableTasks(workflow)));
+        Math.min(freeCount, workflow.handlerExecutor.countAcceptableTasks()));
   }
 
   /** Returns whether the processors, and not the handlers, limit the tasks of {@code workflow}. */
   boolean isLimitedByCpu(HostedWorkflow workflow) {
-    return countStartableTasks(workflow) < maxRunningCount;
-  }
-
-  /** Returns how many more tasks of {@code workflow} the processors can start in time. */
-  private int countStartableTasks(HostedWorkflow workflow) {
-    int count = workflow.handlerExecutor.countAcceptableTasks();
-    for (Map.Entry<StepPacer, SequencedMap<ActiveTask, Long>> paced : awaitingPacer.entrySet()) {
-      SequencedMap<ActiveTask, Long> tasks = paced.getValue();
-      if (!tasks.isEmpty() && tasks.firstEntry().getKey().workflow == workflow) {
-        count = Math.clamp((long) paced.getKey().getMaxWaitingCount() - tasks.size(), 0, count);
-      }
-    }
-    return count;
+    return workflow.handlerExecutor.countAcceptableTasks() < maxRunningCount;
   }
 
   /** Frees the handlers that have waited too long for a thread, and returns their tasks. */

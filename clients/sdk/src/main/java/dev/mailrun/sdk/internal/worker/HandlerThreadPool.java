@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Queues are served in turn. A job that blocks never delays another, but only a few jobs of each
  * queue compute at once: more would finish no sooner, and would take the processors from the other
- * queues and from the event loop. A job that has blocked counts again when it is found computing,
- * and {@link StepThread} protects the event loop from many that wake up together.
+ * queues and from the event loop. A job that computes after it has blocked delays no other job, but
+ * counts for {@link #isOverloaded}.
  *
  * <p>At most one thread, the searcher, is being woken at a time, and it wakes the next if jobs
  * remain. So a batch of short jobs is finished by the threads that are running already.
@@ -38,6 +38,10 @@ public final class HandlerThreadPool {
   private static final int MAX_PLATFORM_THREADS = 4_096;
 
   static final int MAX_COMPUTING_JOBS = 4 * Runtime.getRuntime().availableProcessors();
+
+  /** With time slices of 4 ms, this many threads delay the event loop by 64 ms. */
+  static final int MAX_RESUMED_JOBS = 16 * Runtime.getRuntime().availableProcessors();
+
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
@@ -47,7 +51,7 @@ public final class HandlerThreadPool {
   private final @Nullable ClassLoader contextLoader;
   private final AtomicInteger platformThreadCount = new AtomicInteger();
 
-  /** The event loop must not wait for {@link #lock}, whose holder may have a low priority. */
+  /** The event loop must not wait for {@link #lock}, whose holder may be waiting for a core. */
   private final Queue<SubmittedJob> submittedJobs = new ConcurrentLinkedQueue<>();
 
   /** Guards all of the following fields, and those of the queues. */
@@ -111,16 +115,26 @@ public final class HandlerThreadPool {
     return queue instanceof JobQueue jobs && jobs.isStalled();
   }
 
+  /** Returns whether {@link #MAX_RESUMED_JOBS} jobs of {@code queue} compute after blocking. */
+  static boolean isOverloaded(Executor queue) {
+    return queue instanceof JobQueue jobs && jobs.isOverloaded();
+  }
+
   private final class JobQueue implements Executor {
     final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
 
     /** The threads that have not been seen to block since they took a job of this queue. */
     final Set<Thread> computingThreads = new LinkedHashSet<>();
 
+    /** The threads that have been seen to block, and then to compute. */
+    final Set<Thread> resumedThreads = new LinkedHashSet<>();
+
     /** The other threads with a job of this queue. */
     final SequencedSet<Thread> blockedThreads = new LinkedHashSet<>();
 
     private long lastFullCheckNanos = System.nanoTime();
+    private long lastOverloadCheckNanos = System.nanoTime();
+    private volatile boolean wasOverloaded;
     private volatile long lastStartNanos = System.nanoTime();
 
     @Override
@@ -142,14 +156,31 @@ public final class HandlerThreadPool {
       }
     }
 
-    /** Also examines one blocked thread, so that jobs start slower the more of those compute. */
+    /** Returns the previous result while another thread holds the lock. */
+    boolean isOverloaded() {
+      if (lock.tryLock()) {
+        try {
+          if (System.nanoTime() - lastOverloadCheckNanos >= POLL_INTERVAL_NANOS) {
+            removeBlockedThreads(resumedThreads, MAX_RESUMED_JOBS, ThreadStates::isComputing);
+            wasOverloaded = resumedThreads.size() >= MAX_RESUMED_JOBS;
+            lastOverloadCheckNanos = System.nanoTime();
+          }
+        } finally {
+          lock.unlock();
+          enqueueSubmittedJobs();
+        }
+      }
+      return wasOverloaded;
+    }
+
+    /** Also examines one blocked thread, which may have resumed. */
     void onJobStart() {
       lastStartNanos = System.nanoTime();
       computingThreads.add(Thread.currentThread());
       if (!blockedThreads.isEmpty()) {
         Thread examined = blockedThreads.removeFirst();
         if (ThreadStates.mayBeComputing(examined) && ThreadStates.isComputing(examined)) {
-          computingThreads.add(examined);
+          resumedThreads.add(examined);
         } else if (examined.isAlive()) {
           blockedThreads.add(examined);
         }
@@ -157,29 +188,31 @@ public final class HandlerThreadPool {
     }
 
     void onJobEnd() {
-      if (!computingThreads.remove(Thread.currentThread())) {
+      if (!computingThreads.remove(Thread.currentThread())
+          && !resumedThreads.remove(Thread.currentThread())) {
         blockedThreads.remove(Thread.currentThread());
       }
     }
 
     boolean canStartJob() {
-      removeBlockedThreads(ThreadStates::mayBeComputing);
+      removeBlockedThreads(computingThreads, MAX_COMPUTING_JOBS, ThreadStates::mayBeComputing);
       if (computingThreads.size() >= MAX_COMPUTING_JOBS
           && System.nanoTime() - lastFullCheckNanos >= POLL_INTERVAL_NANOS) {
-        removeBlockedThreads(ThreadStates::isComputing);
+        removeBlockedThreads(computingThreads, MAX_COMPUTING_JOBS, ThreadStates::isComputing);
         lastFullCheckNanos = System.nanoTime();
       }
       return computingThreads.size() < MAX_COMPUTING_JOBS;
     }
 
-    /** Stops as soon as it is certain that the queue is at its limit. */
-    private void removeBlockedThreads(Predicate<Thread> isComputing) {
-      if (computingThreads.size() < MAX_COMPUTING_JOBS) {
+    /** Stops as soon as it is certain that {@code maxCount} of {@code candidates} compute. */
+    private void removeBlockedThreads(
+        Set<Thread> candidates, int maxCount, Predicate<Thread> isComputing) {
+      if (candidates.size() < maxCount) {
         return;
       }
       int computingCount = 0;
-      for (Iterator<Thread> threads = computingThreads.iterator();
-          computingCount < MAX_COMPUTING_JOBS && threads.hasNext(); ) {
+      for (Iterator<Thread> threads = candidates.iterator();
+          computingCount < maxCount && threads.hasNext(); ) {
         Thread thread = threads.next();
         if (isComputing.test(thread)) {
           computingCount++;
@@ -250,8 +283,6 @@ public final class HandlerThreadPool {
         } else if (searcher == null && !queuesWithJobs.isEmpty()) {
           searcher = this;
           parkNanos = POLL_INTERVAL_NANOS;
-        } else if (StepThread.isPriorityTooLow()) {
-          return false;
         } else {
           idleThreads.add(this);
         }
@@ -267,11 +298,7 @@ public final class HandlerThreadPool {
         return true;
       }
       Thread.currentThread().setContextClassLoader(contextLoader);
-      try {
-        job.run();
-      } finally {
-        StepThread.endStep();
-      }
+      job.run();
       // A thread that ends here is no searcher, and its queue forgets it.
       return ThreadLocalCleaner.removeValues();
     }

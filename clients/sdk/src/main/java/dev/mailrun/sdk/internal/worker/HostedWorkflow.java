@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** A registered workflow, the executor of its handlers, and the size of its recent results. */
 final class HostedWorkflow {
@@ -17,6 +18,7 @@ final class HostedWorkflow {
   final HandlerEnvironment environment;
   final HandlerStarts handlerExecutor;
   private final Executor stepExecutor;
+  private final BooleanSupplier isOverloaded;
   private final ResultSize decisionSize = new ResultSize();
   private final Map<String, StepPacer> pacersByStepName = new ConcurrentHashMap<>();
 
@@ -24,18 +26,16 @@ final class HostedWorkflow {
       WorkflowDefinition<?> definition, HandlerEnvironment environment, Executor handlerExecutor) {
     this.definition = definition;
     this.stepExecutor = environment.executor();
+    this.isOverloaded =
+        () ->
+            HandlerThreadPool.isOverloaded(handlerExecutor)
+                || HandlerThreadPool.isOverloaded(stepExecutor);
     this.environment = environment.withExecutor(this::executeAttempt);
     this.handlerExecutor = new HandlerStarts(handlerExecutor);
   }
 
   private void executeAttempt(Runnable attempt) {
-    Runnable metered = StepPacer.meterAttempt(attempt);
-    stepExecutor.execute(
-        () -> {
-          StepThread.beginStep();
-          metered.run();
-          StepThread.endStep();
-        });
+    stepExecutor.execute(StepPacer.meterAttempt(attempt));
   }
 
   /** Returns the expected size of a decision, or 0 while that is small. */
@@ -52,7 +52,11 @@ final class HostedWorkflow {
             pacersByStepName.size() < MAX_STEP_NAMES ? step.name() : "",
             name ->
                 new StepPacer(
-                    step, maxBytes, handlerCount, () -> HandlerThreadPool.isStalled(stepExecutor)));
+                    step,
+                    maxBytes,
+                    handlerCount,
+                    () -> HandlerThreadPool.isStalled(stepExecutor),
+                    isOverloaded));
   }
 
   /** Counts the commands of one decision. Any thread may call it. */

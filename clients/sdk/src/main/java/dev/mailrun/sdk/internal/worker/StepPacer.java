@@ -9,6 +9,7 @@ import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.workflow.Step;
 import java.lang.invoke.MethodType;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -21,6 +22,9 @@ import java.util.function.BooleanSupplier;
  * CPU time in one second of all cores. Beyond that, as many start each second as fit, so steps of
  * similar duration also end at that rate. Until the first result, the largest is expected, and
  * {@link #INITIAL_CPU_NANOS}. A parallel group counts as its first step.
+ *
+ * <p>A higher CPU time applies only while measured steps keep ending, because the running ones may
+ * only block. If they compute instead, their pool reports an overload, which suspends paced starts.
  */
 final class StepPacer {
   private static final long PERIOD_NANOS = SECONDS.toNanos(1);
@@ -44,6 +48,7 @@ final class StepPacer {
 
   private final long maxBytes;
   private final BooleanSupplier isExecutorStalled;
+  private final BooleanSupplier isOverloaded;
 
   /** Decaying averages of the CPU time on the handler's thread, and on that of an attempt. */
   private final AtomicLong handlerCpuNanos = new AtomicLong();
@@ -56,10 +61,21 @@ final class StepPacer {
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ResultSize resultSize = new ResultSize();
   private volatile boolean isSizeKnown;
+  private final AtomicBoolean hasNewCpuSample = new AtomicBoolean();
+  private long cpuEstimateExpiryNanos = Long.MIN_VALUE;
   private long lastPacedStartNanos = Long.MIN_VALUE;
 
-  /** {@code isStepPoolStalled} tells whether a step with a timeout would find no thread. */
-  StepPacer(Step<?> step, long maxBytes, int handlerCount, BooleanSupplier isStepPoolStalled) {
+  /**
+   * {@code isStepPoolStalled} tells whether a step with a timeout would find no thread, and {@code
+   * isOverloaded} whether too many steps compute after they have blocked.
+   */
+  StepPacer(
+      Step<?> step,
+      long maxBytes,
+      int handlerCount,
+      BooleanSupplier isStepPoolStalled,
+      BooleanSupplier isOverloaded) {
+    this.isOverloaded = isOverloaded;
     this.maxBytes = maxBytes;
     if (readCpuNanos() >= 0) {
       assumedCpuNanos.set(Math.min(INITIAL_CPU_NANOS, MAX_RAMP_NANOS * CORE_COUNT / handlerCount));
@@ -91,11 +107,18 @@ final class StepPacer {
     if (isExecutorStalled.getAsBoolean()) {
       return false;
     }
-    long intervalNanos = Math.max(getMemoryIntervalNanos(), getCpuIntervalNanos());
+    if (hasNewCpuSample.getAndSet(false)) {
+      cpuEstimateExpiryNanos = nowNanos + PERIOD_NANOS;
+    }
+    long cpuIntervalNanos =
+        nowNanos < cpuEstimateExpiryNanos
+            ? getCpuIntervalNanos()
+            : Math.min(getCpuIntervalNanos(), INITIAL_CPU_NANOS / CORE_COUNT);
+    long intervalNanos = Math.max(getMemoryIntervalNanos(), cpuIntervalNanos);
     if (lastPacedStartNanos < nowNanos - intervalNanos - PERIOD_NANOS) {
       lastPacedStartNanos = nowNanos;
     }
-    if (nowNanos - lastPacedStartNanos < intervalNanos) {
+    if (nowNanos - lastPacedStartNanos < intervalNanos || isOverloaded.getAsBoolean()) {
       return false;
     }
     lastPacedStartNanos += intervalNanos;
@@ -119,18 +142,6 @@ final class StepPacer {
       isSizeKnown = true;
     }
     runningCount.decrementAndGet();
-  }
-
-  /**
-   * Returns how many tasks may wait: those that the CPU admits in half of the queue timeout. While
-   * the cores may be idle, there is no limit, so that the workflow's other tasks still arrive.
-   */
-  int getMaxWaitingCount() {
-    long intervalNanos = getCpuIntervalNanos();
-    return intervalNanos <= getMemoryIntervalNanos()
-            || getMeasuredCpuNanos() <= assumedCpuNanos.get()
-        ? Integer.MAX_VALUE
-        : (int) (HandlerScheduler.QUEUE_TIMEOUT_NANOS / 2 / intervalNanos);
   }
 
   /**
@@ -161,6 +172,7 @@ final class StepPacer {
   void recordCpuNanos(long cpuNanos) {
     addSample(handlerCpuNanos, cpuNanos);
     addSample(assumedCpuNanos, 0);
+    hasNewCpuSample.set(true);
   }
 
   /** Includes an attempt that executes on another thread in the caller's measurement, if any. */

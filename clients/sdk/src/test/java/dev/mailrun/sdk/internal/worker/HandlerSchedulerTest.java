@@ -15,7 +15,9 @@ import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.sdk.internal.replay.Decision;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
+import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -144,6 +146,50 @@ final class HandlerSchedulerTest {
     scheduler.onHandlerStopped(second, new Decision(List.of(commit), 0, false), nowNanos);
     commitInFirstTask(STEP);
     assertThat(scheduler.findStartableTask(nowNanos)).isSameAs(third);
+  }
+
+  @Test
+  void tasksThatAwaitAPacerLeaveCreditsForOtherTasksOfTheirWorkflow() {
+    var largeScheduler = new HandlerScheduler(2_048, 1 << 20, 1);
+    Step<Integer> step = Step.of("render", Integer.class, unused -> 0);
+    StepPacer pacer = workflow.getPacer(step, 1 << 20, 2_048);
+    for (int sample = 0; sample < 500; sample++) {
+      pacer.recordCpuNanos(SECONDS.toNanos(1));
+    }
+    int refusedCount = 0;
+
+    while (refusedCount < 500) {
+      Task task = Task.getDefaultInstance();
+      var handler = new TaskHandler(task, workflow, new HandlerCache(0, 0));
+      var active =
+          new ActiveTask(
+              createHostWithLimits(),
+              task,
+              workflow,
+              handler,
+              new HistoryPager(task, new Semaphore(0)),
+              0);
+      if (!active.admitStep(step)) {
+        largeScheduler.onTaskAdded(active);
+        largeScheduler.enqueue(active, 0);
+        refusedCount++;
+      }
+    }
+
+    assertThat(largeScheduler.countAcceptableTasks(workflow)).isEqualTo(2_048);
+  }
+
+  private static ActiveTask.Host createHostWithLimits() {
+    return (ActiveTask.Host)
+        Proxy.newProxyInstance(
+            ActiveTask.Host.class.getClassLoader(),
+            new Class<?>[] {ActiveTask.Host.class},
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "getMaxResultBytes" -> Long.valueOf(1 << 20);
+                  case "getMaxConcurrentTasks" -> Integer.valueOf(2_048);
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
   }
 
   private void commitInFirstTask(HistoryEntry entry) {

@@ -7,9 +7,13 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,6 +51,50 @@ final class HandlerThreadPoolTest {
               },
               queue)
           .join();
+    }
+  }
+
+  /** A wait for a monitor counts as computing while its owner computes, so one core suffices. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void jobsThatComputeAfterBlockingOverloadTheirQueueButDelayNoJob() throws Exception {
+    Executor queue = new HandlerThreadPool("test-handler").createQueue();
+    var resumption = new Semaphore(0);
+    var end = new CompletableFuture<Void>();
+    var monitor = new Object();
+    // The last job makes the queue examine all others, which have blocked by then.
+    int jobCount = HandlerThreadPool.MAX_RESUMED_JOBS + HandlerThreadPool.MAX_COMPUTING_JOBS + 1;
+    try {
+      for (int index = 0; index < jobCount; index++) {
+        var start = new CompletableFuture<Thread>();
+        queue.execute(
+            () -> {
+              start.complete(Thread.currentThread());
+              resumption.acquireUninterruptibly();
+              synchronized (monitor) {
+                while (!end.isDone()) {
+                  Thread.onSpinWait();
+                }
+              }
+            });
+        Thread thread = start.get(60, TimeUnit.SECONDS);
+        while (resumption.getQueueLength() <= index || ThreadStates.mayBeComputing(thread)) {
+          LockSupport.parkNanos(100_000);
+        }
+      }
+      assertThat(HandlerThreadPool.isOverloaded(queue)).isFalse();
+
+      resumption.release(jobCount);
+
+      for (int index = 0; index < jobCount || !HandlerThreadPool.isOverloaded(queue); index++) {
+        CompletableFuture.runAsync(() -> {}, queue).get(60, TimeUnit.SECONDS);
+      }
+    } finally {
+      resumption.release(jobCount);
+      end.complete(null);
+    }
+    while (HandlerThreadPool.isOverloaded(queue)) {
+      LockSupport.parkNanos(100_000);
     }
   }
 

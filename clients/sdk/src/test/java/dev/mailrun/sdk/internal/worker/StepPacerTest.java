@@ -20,7 +20,7 @@ final class StepPacerTest {
 
   @Test
   void stepsThatComputeStartNoFasterThanTheCoresFinishThem() {
-    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false);
+    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false);
     for (int sample = 0; sample < 500; sample++) {
       pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
     }
@@ -34,14 +34,13 @@ final class StepPacerTest {
 
     // The work of one second starts at once.
     assertThat(startCount).isBetween(490 * CORE_COUNT, 510 * CORE_COUNT);
-    assertThat(pacer.getMaxWaitingCount()).isBetween(12 * CORE_COUNT, 13 * CORE_COUNT);
   }
 
   @Test
   void stepsOfUnknownCpuTimeStartGradually() {
     StepPacer pacer =
         CompletableFuture.supplyAsync(
-                () -> new StepPacer(STEP, 1 << 20, 2_048, () -> false),
+                () -> new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false),
                 new HandlerThreadPool("test-handler").createQueue())
             .join();
 
@@ -49,7 +48,47 @@ final class StepPacerTest {
         IntStream.range(0, 1_000 * CORE_COUNT).filter(unused -> pacer.tryStart()).count();
 
     assertThat(startCount).isBetween(39L * CORE_COUNT, 41L * CORE_COUNT);
-    assertThat(pacer.getMaxWaitingCount()).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  @Test
+  void highCpuEstimateAppliesOnlyWhileStepsKeepEnding() {
+    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false);
+    for (int sample = 0; sample < 500; sample++) {
+      pacer.recordCpuNanos(MILLISECONDS.toNanos(250));
+    }
+    countStartsInSecond(pacer, 0);
+
+    for (int second = 1; second < 5; second++) {
+      pacer.recordCpuNanos(MILLISECONDS.toNanos(250));
+      assertThat(countStartsInSecond(pacer, second)).isBetween(3 * CORE_COUNT, 5 * CORE_COUNT);
+    }
+
+    countStartsInSecond(pacer, 5);
+    assertThat(countStartsInSecond(pacer, 6)).isBetween(39 * CORE_COUNT, 41 * CORE_COUNT);
+  }
+
+  @Test
+  void overloadSuspendsOnlyPacedStarts() {
+    var isOverloaded = new AtomicBoolean(true);
+    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, isOverloaded::get);
+    for (int sample = 0; sample < 500; sample++) {
+      pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
+    }
+
+    assertThat(countStartsInSecond(pacer, 0)).isBetween(49 * CORE_COUNT, 51 * CORE_COUNT);
+    assertThat(countStartsInSecond(pacer, 1)).isZero();
+    isOverloaded.set(false);
+    assertThat(countStartsInSecond(pacer, 2)).isPositive();
+  }
+
+  private static int countStartsInSecond(StepPacer pacer, int second) {
+    int startCount = 0;
+    for (int millis = 1_000 * second; millis < 1_000 * (second + 1); millis++) {
+      while (startCount < 1_000 * CORE_COUNT && pacer.tryStartAt(MILLISECONDS.toNanos(millis))) {
+        startCount++;
+      }
+    }
+    return startCount;
   }
 
   /** The pacer limits how fast steps start, but not how many wake up at one instant. */
@@ -58,7 +97,7 @@ final class StepPacerTest {
       reason = "any number of blocked steps can begin to compute together",
       messagePattern = "less than:\\s+2500L")
   void stepsThatCanWakeUpTogetherFitInTheWorkerTimeout() {
-    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false);
+    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false);
     pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
     long timeSliceMillis = 4;
 
@@ -77,10 +116,15 @@ final class StepPacerTest {
     var options = StepOptions.DEFAULT.withAttemptTimeout(Duration.ofSeconds(1));
     var pacer =
         new StepPacer(
-            new Step<>("quote", Integer.class, options, step -> 0), 1 << 20, 2_048, isStalled::get);
+            new Step<>("quote", Integer.class, options, step -> 0),
+            1 << 20,
+            2_048,
+            isStalled::get,
+            () -> false);
 
     assertThat(pacer.tryStartAt(0)).isFalse();
-    assertThat(new StepPacer(STEP, 1 << 20, 2_048, isStalled::get).tryStart()).isTrue();
+    assertThat(new StepPacer(STEP, 1 << 20, 2_048, isStalled::get, () -> false).tryStart())
+        .isTrue();
     isStalled.set(false);
     assertThat(pacer.tryStartAt(0)).isTrue();
   }

@@ -17,13 +17,11 @@ final class StepThreadTest {
   /** In {@code /proc/PID/stat}, counted from the field after the name. */
   private static final int NICE_FIELD_INDEX = 16;
 
-  private static final int MAX_NICE_VALUE = 19;
-
   @Test
-  void stepAmongManyBlockedOnesHasALowerPriorityThanTheEventLoop() {
+  void stepAmongManyBlockedOnesHasThePriorityOfItsProcess() {
     int processValue = readNiceValue();
-    int stepCount = 2 * StepThread.MAX_FULL_PRIORITY_STEPS;
-    var lastValue = new AtomicInteger();
+    int stepCount = 32 * Runtime.getRuntime().availableProcessors();
+    var maxValue = new AtomicInteger(Integer.MIN_VALUE);
     var end = new CompletableFuture<Void>();
     try (var harness = new WorkerHarness(true)) {
       harness.setLimits(stepCount, 1 << 28, 0);
@@ -34,7 +32,7 @@ final class StepThreadTest {
                   "call",
                   Integer.class,
                   step -> {
-                    lastValue.accumulateAndGet(readNiceValue(), Math::max);
+                    maxValue.accumulateAndGet(readNiceValue(), Math::max);
                     startCount.incrementAndGet();
                     end.join();
                     return 0;
@@ -47,9 +45,7 @@ final class StepThreadTest {
       end.complete(null);
     }
 
-    // A quarter of the weight takes seven increments.
-    assertThat(lastValue.get()).isGreaterThanOrEqualTo(Math.min(MAX_NICE_VALUE, processValue + 7));
-    assertThat(readNiceValue()).isEqualTo(processValue);
+    assertThat(maxValue).hasValue(processValue);
   }
 
   private static int readNiceValue() {

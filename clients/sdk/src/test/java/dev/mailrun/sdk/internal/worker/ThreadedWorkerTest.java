@@ -559,7 +559,8 @@ final class ThreadedWorkerTest {
       messagePattern = "less than or equal to:\\s+2L")
   void runningStepsOfUnknownResultSizeFitInTheMemoryBudget() {
     var pacer =
-        new StepPacer(Step.of("export", String.class, step -> ""), 2 << 20, 2_048, () -> false);
+        new StepPacer(
+            Step.of("export", String.class, step -> ""), 2 << 20, 2_048, () -> false, () -> false);
 
     long startedCount =
         IntStream.range(0, 600)
