@@ -201,6 +201,7 @@ final class ContinuousBackupTest {
     arguments.add("--verify-only");
     assertThat(restoreBackup(target, arguments).exitCode()).isZero();
     checkManifestIsReadAgain(target, store, backup, arguments);
+    checkUnlistedBackupIsNotSkipped(target, store, backup, arguments);
     // The newest chunk up to the chosen backup has a change that the restore needs.
     String clusterDirectory = "data/" + backup.path("clusterId").asText();
     String endName = clusterDirectory + "/" + backup.path("backupId").asText() + "/marker";
@@ -226,6 +227,21 @@ final class ContinuousBackupTest {
     assertThat(withCorruption.error()).contains(name + " is corrupt");
     assertThat(withLoss.exitCode()).isEqualTo(1);
     assertThat(withLoss.error()).contains(name + " is missing");
+  }
+
+  private static void checkUnlistedBackupIsNotSkipped(
+      TestCluster target, ObjectStore store, JsonNode backup, List<String> arguments)
+      throws IOException {
+    String name =
+        "manifests/%s/%.10s.damaged"
+            .formatted(backup.path("clusterId").asText(), backup.path("backupId").asText());
+
+    store.putObject(name, new byte[1]);
+    Result result = restoreBackup(target, arguments);
+    store.deleteObjects(List.of(name));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.error()).contains(name + " is corrupt");
   }
 
   /** The nodes have the manifest in memory, from the verification before. */

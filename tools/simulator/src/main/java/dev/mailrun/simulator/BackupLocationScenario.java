@@ -2,8 +2,10 @@ package dev.mailrun.simulator;
 
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.backup.BackupName;
+import dev.mailrun.server.backup.BackupRepository;
 import dev.mailrun.server.backup.BackupService;
 import dev.mailrun.server.backup.BackupSettings;
+import dev.mailrun.server.backup.DamagedBackupException;
 import dev.mailrun.server.objectstore.ObjectStore;
 import dev.mailrun.simulator.backup.BackupChecker;
 import dev.mailrun.simulator.backup.SimulatedObjectStore;
@@ -128,12 +130,28 @@ final class BackupLocationScenario {
       }
     }
     waitUntil(
+        "damage is recorded",
+        () -> listObjects("manifests").stream().anyMatch(name -> name.endsWith(".damaged")));
+    checkDamagedBackupsAreRefused();
+    waitUntil(
         "only backups without the damaged chunks are listed",
         () ->
             !checker.listRestorable().isEmpty()
                 && checker.listRestorable().stream()
                     .allMatch(name -> name.firstSequence() > damaged.getSequence()));
     checker.checkBackup(waitForBackup());
+  }
+
+  private void checkDamagedBackupsAreRefused() throws IOException {
+    var repository = new BackupRepository(directView);
+    for (BackupName name : repository.readCatalog().damaged()) {
+      try {
+        repository.findBackup(name.id());
+      } catch (DamagedBackupException expected) {
+        continue;
+      }
+      throw new AssertionError("a restore accepts the damaged backup " + name.id());
+    }
   }
 
   private void checkFailureIsReported(Fault injected, String expectedFailure) {

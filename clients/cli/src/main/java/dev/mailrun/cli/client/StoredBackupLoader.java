@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Has the nodes of a cluster read a continuous backup from their location, a range at a time. */
@@ -37,10 +38,11 @@ final class StoredBackupLoader {
       throws IOException, InterruptedException {
     long maxTime = parseTime(time);
     JsonNode cluster = RestoreCommand.callWithRetry(client, ApiRequest.of("GET", "v1", "cluster"));
+    JsonNode catalog = RestoreCommand.callWithRetry(client, BackupsCommand.LIST);
+    // A damaged backup is selected too, so that the command fails instead of loading an older one.
     List<JsonNode> backups =
-        RestoreCommand.callWithRetry(client, BackupsCommand.LIST)
-            .path("backups")
-            .valueStream()
+        Stream.of("backups", "damagedBackups")
+            .flatMap(field -> catalog.path(field).valueStream())
             .toList();
     String clusterId =
         sourceClusterId != null ? sourceClusterId : selectCluster(backups, cluster, isVerifyOnly);

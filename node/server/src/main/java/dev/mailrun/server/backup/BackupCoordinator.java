@@ -125,7 +125,13 @@ final class BackupCoordinator {
     try {
       Manifest manifest = repository.readManifest(newest);
       ForkTokens.checkOwner(manifest, map);
-      return listing.hasIntactChain(newest) ? manifest : null;
+      if (listing.hasIntactChain(newest)) {
+        return manifest;
+      }
+      LOG.warn(
+          "The backup with sequence number {} lacks its manifest or has a damaged object, so the next backup copies everything",
+          listing.findBrokenSequence(newest));
+      return null;
     } catch (DamagedBackupException e) {
       LOG.warn("{}, so the next backup copies everything", e.getMessage());
       repository.recordDamage(map.getClusterId(), newest.getSequence(), e);
@@ -135,8 +141,12 @@ final class BackupCoordinator {
 
   private void startAttempt(ClusterMap map, Head head) {
     // The known status may be that of another location, or precede the discovery of damage.
+    long knownTime = status.getRestorableTime();
     status.clearRestorableTime();
     head.listing().listRestorable().forEach(this::recordBackup);
+    if (status.getRestorableTime() < knownTime) {
+      publishStatus(map, status.getFailure());
+    }
     collector = null;
     attempt =
         new CutAttempt(
@@ -301,6 +311,7 @@ final class BackupCoordinator {
         () -> {
           ManifestListing listing = repository.readListing(map.getClusterId());
           Manifest newest = findParent(listing, map);
+          repository.clearResolvedDamage(map.getClusterId(), listing);
           repository.pruneBackups(
               map.getClusterId(),
               environment.settings().retention(),
@@ -315,9 +326,15 @@ final class BackupCoordinator {
           String cause = BackupEnvironment.describeFailure(failure);
           if (failure instanceof DamagedBackupException) {
             LOG.error(
-                "{}. The backups that need it are lost, and the next one copies everything", cause);
+                "{}. The backups that need it are unlisted until it is intact, and the next one copies everything",
+                cause);
+            long nowNanos = environment.loop().getNanoTime();
+            dueNanos = nowNanos + Math.min(dueNanos - nowNanos, MAX_RETRY_DELAY_NANOS);
           }
           endMaintenance("Pruning or verification: " + cause);
+          if (status.getFailure().isEmpty()) {
+            publishStatus(map, maintenanceFailure);
+          }
         });
   }
 
@@ -343,6 +360,10 @@ final class BackupCoordinator {
     isBusy = false;
     attempt = null;
     collector = null;
+    publishStatus(map, failure);
+  }
+
+  private void publishStatus(ClusterMap map, String failure) {
     BackupMessage message =
         BackupMessage.newBuilder().setStatus(status.setFailure(failure)).build();
     map.getNodesList().forEach(node -> sender.accept(node.getId(), message));

@@ -17,9 +17,11 @@ import dev.mailrun.server.objectstore.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -42,6 +44,13 @@ public final class BackupRepository {
 
   private static final Pattern HOLD_NAME = Pattern.compile(".*/(\\d{1,10})-(\\d{1,10})");
 
+  /**
+   * The complete backups, by cluster and from the oldest to the newest.
+   *
+   * @param damaged those whose chain lacks a manifest, or has recorded damage
+   */
+  public record Catalog(List<BackupName> restorable, List<BackupName> damaged) {}
+
   private final ObjectStore store;
 
   public BackupRepository(ObjectStore store) {
@@ -50,13 +59,43 @@ public final class BackupRepository {
 
   /** Returns the backups that can be restored, by cluster and from the oldest to the newest. */
   public List<BackupName> listRestorable() throws IOException {
-    return store.listObjects(BackupName.DIRECTORY, Integer.MAX_VALUE).stream()
-        .collect(
-            groupingBy(name -> name.substring(0, name.lastIndexOf('/')), TreeMap::new, toList()))
-        .values()
-        .stream()
-        .flatMap(names -> new ManifestListing(names).listRestorable().stream())
-        .toList();
+    return readCatalog().restorable();
+  }
+
+  public Catalog readCatalog() throws IOException {
+    var catalog = new Catalog(new ArrayList<>(), new ArrayList<>());
+    for (List<String> names :
+        store.listObjects(BackupName.DIRECTORY, Integer.MAX_VALUE).stream()
+            .collect(
+                groupingBy(
+                    name -> name.substring(0, name.lastIndexOf('/')), TreeMap::new, toList()))
+            .values()) {
+      var listing = new ManifestListing(names);
+      catalog.restorable().addAll(listing.listRestorable());
+      catalog.damaged().addAll(listing.listDamaged());
+    }
+    return catalog;
+  }
+
+  /**
+   * Finds a complete backup.
+   *
+   * @throws DamagedBackupException if its chain lacks a manifest, or recorded damage still exists
+   */
+  public Optional<BackupName> findBackup(String backupId) throws IOException {
+    Catalog catalog = readCatalog();
+    for (BackupName name : catalog.damaged()) {
+      if (name.id().equals(backupId)) {
+        new StoredBackup(this, name).loadChain();
+        for (long sequence : readListing(name.clusterId()).getDamagedSequences()) {
+          if (sequence >= name.firstSequence() && sequence <= name.getSequence()) {
+            verifyRecordedObject(name.clusterId(), sequence);
+          }
+        }
+        return Optional.of(name);
+      }
+    }
+    return catalog.restorable().stream().filter(name -> name.id().equals(backupId)).findFirst();
   }
 
   ManifestListing readListing(String clusterId) throws IOException {
@@ -74,7 +113,27 @@ public final class BackupRepository {
       throws IOException {
     writeObject(
         ManifestListing.getDamageName(clusterId, sequence),
-        ByteBuffer.wrap(damage.toString().getBytes(UTF_8)));
+        ByteBuffer.wrap(damage.objectName.getBytes(UTF_8)));
+  }
+
+  /**
+   * Deletes each record of damage whose object is now intact. One read proves no damage, since a
+   * proxy may have answered it.
+   */
+  void clearResolvedDamage(String clusterId, ManifestListing listing) throws IOException {
+    for (long sequence : listing.getDamagedSequences()) {
+      try {
+        verifyRecordedObject(clusterId, sequence);
+      } catch (DamagedBackupException stillDamaged) {
+        continue;
+      }
+      store.deleteObjects(List.of(ManifestListing.getDamageName(clusterId, sequence)));
+    }
+  }
+
+  private void verifyRecordedObject(String clusterId, long sequence) throws IOException {
+    byte[] objectName = readObject(ManifestListing.getDamageName(clusterId, sequence));
+    var _ = readObject(new String(objectName, UTF_8));
   }
 
   void writeManifest(BackupName name, Manifest manifest) throws IOException {

@@ -201,7 +201,11 @@ public final class BackupService {
     }
     ClusterMap map = member.getMap();
     if (map != null && findObstacle(map) == null && partitions.isServingAsLeader(0)) {
-      roles.coordinator().poll(map, status);
+      // Until the map has the tokens of a fork, ForkTokens cannot tell it from another fork.
+      if (member.getForkToken() == 0
+          || map.getNodesList().stream().anyMatch(info -> info.getForkToken() != 0)) {
+        roles.coordinator().poll(map, status);
+      }
     } else if (map != null
         && findObstacle(map) == null
         && isBehind()

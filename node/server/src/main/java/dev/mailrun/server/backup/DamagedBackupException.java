@@ -6,7 +6,10 @@ import java.io.IOException;
 public final class DamagedBackupException extends IOException {
   private static final long serialVersionUID = 1;
 
+  final String objectName;
+
   DamagedBackupException(String objectName, String damage) {
     super("The object " + objectName + " " + damage);
+    this.objectName = objectName;
   }
 }

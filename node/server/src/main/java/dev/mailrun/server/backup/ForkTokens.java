@@ -25,14 +25,22 @@ final class ForkTokens {
 
   /** Throws if another fork than that of {@code map} has written {@code manifest}. */
   static void checkOwner(Manifest manifest, ClusterMap map) throws IOException {
+    boolean hasToken = false;
+    boolean sharesToken = false;
+    boolean hasConflict = false;
     for (NodeInfo node : map.getNodesList()) {
-      if (manifest.getForkTokensOrDefault(node.getId(), node.getForkToken())
-          != node.getForkToken()) {
-        throw new IOException(
-            ("The backup-location has backups of another fork with the cluster ID %s. Give this"
-                    + " cluster another backup-location, or delete those backups")
-                .formatted(map.getClusterId()));
-      }
+      long recorded = manifest.getForkTokensOrDefault(node.getId(), 0);
+      hasToken |= node.getForkToken() != 0;
+      sharesToken |= recorded != 0 && recorded == node.getForkToken();
+      hasConflict |= recorded != 0 && recorded != node.getForkToken();
+    }
+    // A node that joins a fork gets no token. So forked directories that the manifest does not know
+    // at all are those of another fork, even if their node IDs differ.
+    if (hasConflict || (hasToken && !sharesToken && manifest.getForkTokensCount() > 0)) {
+      throw new IOException(
+          ("The backup-location has backups of another fork with the cluster ID %s. Give this"
+                  + " cluster another backup-location, or delete those backups")
+              .formatted(map.getClusterId()));
     }
   }
 }

@@ -61,6 +61,21 @@ final class ManifestListing {
         <= name.firstSequence();
   }
 
+  /**
+   * Returns the newest backup up to {@code name} that lacks its manifest or has recorded damage.
+   */
+  long findBrokenSequence(BackupName name) {
+    return firstIntactSequences.getOrDefault(name.getSequence(), name.getSequence() + 1) - 1;
+  }
+
+  /** Omits the backups whose chain is partly pruned. No restorable backup precedes those. */
+  List<BackupName> listDamaged() {
+    return names.stream()
+        .filter(name -> name.isComplete() && !hasIntactChain(name))
+        .filter(name -> name.firstSequence() >= names.getFirst().getSequence())
+        .toList();
+  }
+
   boolean isRestorable(BackupName name) {
     return name.isComplete() && hasIntactChain(name);
   }

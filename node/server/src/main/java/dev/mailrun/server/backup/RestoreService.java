@@ -41,8 +41,9 @@ public final class RestoreService {
     this.client = client;
   }
 
-  public void listBackups(Consumer<List<BackupName>> onSuccess, Consumer<IOException> onFailure) {
-    executeRead(environment.repository()::listRestorable, onSuccess, onFailure);
+  public void listBackups(
+      Consumer<BackupRepository.Catalog> onSuccess, Consumer<IOException> onFailure) {
+    executeRead(environment.repository()::readCatalog, onSuccess, onFailure);
   }
 
   /**
@@ -71,13 +72,12 @@ public final class RestoreService {
     }
     executeRead(
         () -> {
-          for (BackupName name : environment.repository().listRestorable()) {
-            if (name.id().equals(backupId)) {
-              tryWriteHold(name);
-              return Optional.of(new StoredBackup(environment.repository(), name));
-            }
+          BackupName name = environment.repository().findBackup(backupId).orElse(null);
+          if (name == null) {
+            return Optional.<StoredBackup>empty();
           }
-          return Optional.<StoredBackup>empty();
+          tryWriteHold(name);
+          return Optional.of(new StoredBackup(environment.repository(), name));
         },
         found -> {
           if (found.isPresent()) {

@@ -93,7 +93,7 @@ public final class StoredBackup {
   }
 
   /** Returns the links from the newest to the oldest. */
-  private synchronized List<Link> loadChain() throws IOException {
+  synchronized List<Link> loadChain() throws IOException {
     if (chain != null) {
       return chain;
     }

@@ -66,12 +66,19 @@ final class StoredBackupRoutes {
   private void listBackups(Exchange exchange) {
     requireService()
         .listBackups(
-            names ->
+            catalog ->
                 exchange.respond(
                     Response.json(
                         OK,
-                        json ->
-                            Json.writeList(json, "backups", names, StoredBackupRoutes::writeName))),
+                        json -> {
+                          Json.writeList(
+                              json, "backups", catalog.restorable(), StoredBackupRoutes::writeName);
+                          Json.writeList(
+                              json,
+                              "damagedBackups",
+                              catalog.damaged(),
+                              StoredBackupRoutes::writeName);
+                        })),
             failure -> exchange.respond(createProblem(failure).toResponse()));
   }
 

@@ -1122,6 +1122,10 @@ paths:
                 required: [backups]
                 properties:
                   backups: {type: array, items: {$ref: "#/components/schemas/StoredBackup"}}
+                  damagedBackups:
+                    description: Those that need an object which was found missing or corrupt. A request for one names the object, unless it is intact by then.
+                    type: array
+                    items: {$ref: "#/components/schemas/StoredBackup"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stored-backups/{backupId}:
     get:

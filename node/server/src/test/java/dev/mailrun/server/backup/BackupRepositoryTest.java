@@ -83,6 +83,37 @@ final class BackupRepositoryTest {
   }
 
   @Test
+  void backupAfterAMissingManifestIsListedAsDamagedAndNamesIt() throws IOException {
+    writeBackup(CLUSTER_ID, 1, 1, true);
+    var missing = new BackupName(CLUSTER_ID, BackupName.createId(2, 0), 2_000, 2_000, 1, true);
+    var newest = new BackupName(CLUSTER_ID, BackupName.createId(3, 0), 3_000, 3_000, 1, true);
+    repository.writeManifest(
+        newest, Manifest.newBuilder().setParentName(missing.toObjectName()).build());
+
+    assertThat(repository.readCatalog().damaged()).containsExactly(newest);
+    assertThatThrownBy(() -> repository.findBackup(newest.id()))
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining(missing.toObjectName() + " is missing");
+  }
+
+  @Test
+  void recordedDamageEndsOnceTheObjectIsIntact() throws IOException {
+    writeBackup(CLUSTER_ID, 1, 1, true);
+    BackupName name = repository.listRestorable().getFirst();
+    repository.recordDamage(CLUSTER_ID, 1, new DamagedBackupException("data/a", "is missing"));
+    repository.clearResolvedDamage(CLUSTER_ID, repository.readListing(CLUSTER_ID));
+    assertThat(listSequences()).isEmpty();
+    assertThatThrownBy(() -> repository.findBackup(name.id()))
+        .hasMessageContaining("data/a is missing");
+
+    repository.writeChunk("data/a", new WriteBatch());
+
+    assertThat(repository.findBackup(name.id())).contains(name);
+    repository.clearResolvedDamage(CLUSTER_ID, repository.readListing(CLUSTER_ID));
+    assertThat(listSequences()).containsExactly(1L);
+  }
+
+  @Test
   void holdKeepsAChainForAnHourOfBackupsAfterItsLastRenewal() throws IOException {
     writeBackup(CLUSTER_ID, 1, 1, true);
     writeBackup(CLUSTER_ID, 2, 1, true);

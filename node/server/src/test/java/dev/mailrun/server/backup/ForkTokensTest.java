@@ -26,6 +26,15 @@ final class ForkTokensTest {
     }
   }
 
+  @Test
+  void otherForkIsRefusedEvenIfItsNodeIdsDiffer() {
+    Manifest manifest = Manifest.newBuilder().putForkTokens(1, 7).build();
+
+    assertThatIOException()
+        .isThrownBy(() -> ForkTokens.checkOwner(manifest, createMap(4, 8)))
+        .withMessageContaining("another fork with the cluster ID fork-a");
+  }
+
   private static ClusterMap createMap(int nodeId, long token) {
     return ClusterMap.newBuilder()
         .setClusterId("fork-a")
