@@ -11,6 +11,6 @@ After damage, the status stayed healthy for an interval.
 and deletes the record if it is intact. It publishes a failed verification at once, and starts the full copy within its longest retry delay.
 Confirming damage with an immediate second read was rejected, since a proxy's outage lasts longer than that.
 
-**Test:** `BackupRepositoryTest.backupAfterAMissingManifestIsListedAsDamagedAndNamesIt` and `recordedDamageEndsOnceTheObjectIsIntact`, `ContinuousBackupTest`, and the scenario `backed-up-location-faults`.
+**Test:** `BackupRepositoryTest.backupAfterAMissingManifestIsListedAsDamagedAndNamesIt` and `recordedDamageEndsOnceTheObjectIsIntact`, `ContinuousBackupTest`, `BackupCoordinatorTest`, and the scenario `backed-up-location-faults`.
 
 **Cost:** A bad response still causes one full copy. The CLI of 0.4.0 ignores `damagedBackups`.
