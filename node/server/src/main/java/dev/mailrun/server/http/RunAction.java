@@ -92,8 +92,11 @@ record RunAction(
     if (idempotencyKey == null) {
       return ThreadLocalRandom.current().nextLong() | 1;
     }
-    byte[] digest = ByteStrings.computeSha256(ByteString.copyFromUtf8(path + " " + idempotencyKey));
-    return ByteBuffer.wrap(digest).getLong() | 1;
+    return computeToken(ByteString.copyFromUtf8(path + " " + idempotencyKey));
+  }
+
+  private static long computeToken(ByteString input) {
+    return ByteBuffer.wrap(ByteStrings.computeSha256(input)).getLong() | 1;
   }
 
   Command createCommand(String runId, JsonBody body, long requestToken) {
@@ -102,7 +105,9 @@ record RunAction(
     if (command.hasSetTimeoutHold()) {
       command.getSetTimeoutHoldBuilder().setRequestToken(requestToken);
     } else if (command.hasReset()) {
-      command.getResetBuilder().setRequestToken(requestToken);
+      // A run answers a token from its record, so a dry run or other options need another token.
+      ResetRun.Builder reset = command.getResetBuilder().setRequestToken(requestToken);
+      reset.setRequestToken(computeToken(reset.build().toByteString()));
     }
     return command.build();
   }
