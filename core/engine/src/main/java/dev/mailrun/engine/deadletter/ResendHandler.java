@@ -12,8 +12,10 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.start.RunStarts;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResendDeadLetter;
 
@@ -39,6 +41,9 @@ public final class ResendHandler extends RunCommandHandler {
     }
     checkText("referenceId", resend.getReferenceId(), Limits.MAX_NAME_BYTES);
     checkText("startWorkflow", resend.getStartWorkflow(), Limits.MAX_NAME_BYTES);
+    check(
+        resend.getStartWorkflow().isEmpty() || !Keys.isRecordId(resend.getTargetRunId()),
+        RunStarts.RESERVED_ID);
   }
 
   @Override

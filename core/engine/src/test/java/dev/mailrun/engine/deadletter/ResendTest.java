@@ -17,12 +17,14 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DeadLetterDetail;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
@@ -54,6 +56,18 @@ class ResendTest extends EngineTestBase {
         .isEqualTo(
             DeadLetterDetail.newBuilder().setResentToRunId("target").setResentSequence(1).build());
     assertThat(partition.listDeadLetters(10)).isEmpty();
+  }
+
+  @Test
+  void resendThatWouldStartARunWithTheIdOfAKeyIsInvalid() {
+    Command resend =
+        Command.newBuilder()
+            .setRunId(run.runId())
+            .setResendDeadLetter(createResend(Keys.formatRecordId("parcel")).setStartWorkflow("w"))
+            .build();
+
+    assertThat(String.valueOf(CommandHandlers.validateCommand(resend)))
+        .contains("reserved for keys");
   }
 
   @Test
