@@ -16,4 +16,5 @@ later events.
 **Test.** `ClaimTest.eventWithALowerTimeoutExpiresBehindAnEarlierOne` and the two tests after it; the scenario
 `key-expiry`.
 
-**Cost.** Until the earlier event leaves, such a dead letter counts twice in the quota, and in `queuedCount`.
+**Cost.** At first such a dead letter counted twice in the quota, and in `queuedCount`. See
+[the later fix](fix-reset-04-expired-event-stays-queued.md).

@@ -13,4 +13,5 @@ That needs no record of the expiry, so it covers letters of 0.4.0 too. The refus
 
 **Test.** `KeyResetTest.expiredBufferedEventNeedsForceOnce`, `eventThatExpiredBeforeTheClaimOrWasRefusedNeedsNoForce`.
 
-**Cost.** For a holder that claimed with 0.4.0, a letter from before that claim can require force needlessly.
+**Cost.** For a holder that claimed with 0.4.0, a letter from before that claim could require force needlessly. See
+[the later fix](fix-reset-08-old-dead-letter-refuses-reset.md).

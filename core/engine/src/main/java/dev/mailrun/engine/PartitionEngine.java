@@ -200,6 +200,11 @@ public final class PartitionEngine {
     return state.getErasures().getFirstTime();
   }
 
+  /** Returns the lowest {@code ClusterSettings.scrub_number} that covers the erasures so far. */
+  public long getRequiredScrubNumber() {
+    return Math.max(state.getErasures().getRequiredScrubNumber(), getPolicy().getScrubNumber());
+  }
+
   public long getLogTime() {
     return state.getContext().now();
   }

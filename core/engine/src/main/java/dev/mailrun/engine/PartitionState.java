@@ -132,6 +132,9 @@ final class PartitionState implements CommandTarget {
       sweptEndSlot = 0;
       sweepNumber++;
     }
+    if (policy.getScrubNumber() != previous.policy().getScrubNumber()) {
+      recordErasure(false);
+    }
     restore.recordPolicy(policy);
     if (batch.hasPermitBounds()) {
       permitBounds = batch.getPermitBounds();
@@ -206,6 +209,7 @@ final class PartitionState implements CommandTarget {
             .setSweptEndSlot(sweptEndSlot)
             .setSweepNumber(sweepNumber)
             .setFirstErasureTime(erasures.getFirstTime())
+            .setRequiredScrubNumber(erasures.getRequiredScrubNumber())
             .setHoldReleasedAt(context.holdReleasedAt());
     if (context.lastHold().getNumber() != 0) {
       metadata.setClusterHold(context.lastHold());
@@ -304,7 +308,7 @@ final class PartitionState implements CommandTarget {
     context.clock().adjustIndexTimes(run.record);
     context.rules().onRunChanged(run, handle.getIndexEntries().getRows(Table.DEAD_LETTERS));
     if (Erasures.isPending(run)) {
-      recordErasure();
+      recordErasure(false);
       Retention.finishErasureIfComplete(run);
     }
     EventDeadlines.updateSchedule(run, context);
@@ -333,8 +337,9 @@ final class PartitionState implements CommandTarget {
   }
 
   @Override
-  public void recordErasure() {
-    erasures.recordErasure(context.now());
+  public void recordErasure(boolean scrubsAllPartitions) {
+    erasures.recordErasure(
+        context.now(), scrubsAllPartitions ? context.policy().getScrubNumber() + 1 : 0);
   }
 
   @Override
@@ -342,7 +347,7 @@ final class PartitionState implements CommandTarget {
     if (!slots.contains(request.getLink().getSlot())) {
       return request.getLink().getRowNumber();
     }
-    recordErasure();
+    recordErasure(false);
     return changes.eraseLabels(request, context);
   }
 

@@ -35,6 +35,7 @@ public final class Policies {
         .setErasureTimeoutMs(
             (map.getSettings().getRunRetentionMs() == 0 ? settings : map.getSettings())
                 .getErasureTimeoutMs())
+        .setScrubNumber(settings.getScrubNumber())
         .setSettingsRevision(settings.getRevision())
         .setTimeoutsHeld(settings.getTimeoutsHeld())
         .setAwaitingRestore(settings.getAwaitingRestore())

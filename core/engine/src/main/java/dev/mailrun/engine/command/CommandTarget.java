@@ -29,8 +29,11 @@ public interface CommandTarget {
   /** Adds an operator's {@code action} to the change feed, before the changed run is stored. */
   void recordOperation(Run run, String action, String tokenName);
 
-  /** Makes every replica scrub its disk of the rows that have been replaced or deleted so far. */
-  void recordErasure();
+  /**
+   * Makes every replica scrub its disk of the rows that have been replaced or deleted so far. With
+   * {@code scrubsAllPartitions}, the replicas of the other partitions do that too.
+   */
+  void recordErasure(boolean scrubsAllPartitions);
 
   /**
    * Removes a run's labels from a bounded number of rows of the change feed. Returns the row number

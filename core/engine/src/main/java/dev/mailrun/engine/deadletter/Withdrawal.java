@@ -72,6 +72,19 @@ public final class Withdrawal {
             .anyMatch(sequence -> run.mailbox.getEvent(sequence).getDeliveryUnknown());
   }
 
+  /**
+   * Returns whether an open run has re-sent an event, or may have re-sent one of {@code entries}.
+   */
+  public static boolean mayHaveResentEvents(Run run, List<HistoryEntry> entries) {
+    boolean mayHaveResent = run.record.getResentAt() != 0;
+    for (HistoryEntry entry : entries) {
+      for (MailboxEvent event : BlockGroups.getEvents(entry)) {
+        mayHaveResent |= run.mailbox.getEvent(event.getSequence()).getDeliveryUnknown();
+      }
+    }
+    return mayHaveResent;
+  }
+
   /** Withdraws the dead letters that the close has made. The run is still closed. */
   public void withdrawClose() {
     long withdrawnCount = queues.isEmpty() ? UnreadEvents.countRetainedEvents(run) : 0;

@@ -10,15 +10,19 @@ import dev.mailrun.protocol.SlotRange;
  */
 public final class ErasureLedger {
   private long firstTime;
+  private long requiredScrubNumber;
 
   /** The log time of the first erasure since the last checkpoint, or 0. */
   private long undrainedTime;
 
   public ErasureLedger(PartitionMetadata stored) {
     firstTime = stored.getFirstErasureTime();
+    requiredScrubNumber = stored.getRequiredScrubNumber();
   }
 
-  public void recordErasure(long logTime) {
+  /** A positive {@code scrubNumber} asks the cluster map for that scrub of all partitions. */
+  public void recordErasure(long logTime, long scrubNumber) {
+    requiredScrubNumber = Math.max(requiredScrubNumber, scrubNumber);
     firstTime = firstTime == 0 ? logTime : firstTime;
     undrainedTime = undrainedTime == 0 ? logTime : undrainedTime;
   }
@@ -26,6 +30,10 @@ public final class ErasureLedger {
   /** Returns the log time of the first erasure, or 0. */
   public long getFirstTime() {
     return firstTime;
+  }
+
+  public long getRequiredScrubNumber() {
+    return requiredScrubNumber;
   }
 
   public void drainWrites(WriteBatch batch, SlotRange slots) {

@@ -70,6 +70,15 @@ final class KeyClaims {
       }
       state.setCopiedSequence(handover.getLastSequence());
       if (!handover.getHasMore()) {
+        if (context.rules().reservesKeysAtReset()
+            && !state.hasExaminedLetterCount()
+            && state.getFirstEvent() <= state.getHolder().getEnd()
+            && state.getCursorsOrBuilder().getReleasedCount() == 0) {
+          // Version 4 has granted the claim without examining the dead letters. No event that was
+          // queued since has become one, so only earlier holders can have missed them.
+          KeyRedirections.recordExpiredEvents(key);
+          KeyRedirections.recordHolder(state, handover.getMember());
+        }
         KeyRecords.forgetHolder(key);
       }
     }

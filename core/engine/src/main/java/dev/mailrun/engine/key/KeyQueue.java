@@ -114,12 +114,22 @@ public final class KeyQueue {
         }
         copiedBytes += addDeadLetter(key, first.getEvent().toBuilder());
       }
-      key.payloads.release(first.getEvent().getPayload());
-      key.record.setUnreadBytes(
-          key.record.getUnreadBytes() - Mailbox.computeQuotaBytes(first.getEvent()));
+      if (first.hasEvent()) {
+        releaseEvent(key, first.getEvent());
+      } else {
+        state
+            .getCursorsBuilder()
+            .setReleasedCount(state.getCursorsOrBuilder().getReleasedCount() - 1);
+      }
       key.items.delete(RunItems.Kind.KEY_EVENT, state.getFirstEvent());
       state.setFirstEvent(state.getFirstEvent() + 1);
     }
+  }
+
+  /** Releases the payload and the quota of an event that no receiver may still store. */
+  static void releaseEvent(Run key, StoredEvent event) {
+    key.payloads.release(event.getPayload());
+    key.record.setUnreadBytes(key.record.getUnreadBytes() - Mailbox.computeQuotaBytes(event));
   }
 
   /** Adds a dead letter with a copy of the payload of a queued event. Returns its quota bytes. */

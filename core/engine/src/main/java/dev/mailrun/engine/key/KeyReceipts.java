@@ -49,7 +49,14 @@ final class KeyReceipts {
     if (!isCurrent(state.getHolder(), receipt)) {
       return;
     }
+    long letterCount = key.mailbox.getEventCount();
     state.setHolder(advanceReceiver(state.getHolder(), receipt, true));
+    if (key.mailbox.getEventCount() > letterCount
+        && !hasLeft(receipt)
+        && context.rules().reservesKeysAtReset()) {
+      // Earlier holders have missed the events that this one has refused.
+      KeyRedirections.recordReceiver(state, receipt.getMember());
+    }
     long closedAt = receipt.getResult().getKey().getClosedAt();
     if (context.rules().keepsReferencesWithHolders() && !isRunGone(receipt)) {
       // The holder has the reference IDs of its events until it is purged.

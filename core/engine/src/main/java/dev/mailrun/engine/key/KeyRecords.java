@@ -118,7 +118,10 @@ public final class KeyRecords {
     KeyDescription.Builder description =
         KeyDescription.newBuilder()
             .setSubscriberCount(Subscribers.countSubscribers(key))
-            .setQueuedCount(state.getEndEvent() - state.getFirstEvent());
+            .setQueuedCount(
+                state.getEndEvent()
+                    - state.getFirstEvent()
+                    - state.getCursorsOrBuilder().getReleasedCount());
     if (state.hasHolder()) {
       description.setLastHolder(state.getHolder().getMember());
     }

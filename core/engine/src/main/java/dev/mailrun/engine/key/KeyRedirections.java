@@ -61,7 +61,7 @@ final class KeyRedirections {
         .setPermanent(true)
         .setMessage(
             (Keys.isRecordId(state.getLastReceiverId())
-                    ? "had buffered events that became dead letters of run \"%s\"; set force to claim it anyway, and then re-send them"
+                    ? "had buffered events that became dead letters of run \"%s\"; set force to claim it anyway, and then re-send those that were sent for this run"
                     : "has brought events to run \"%s\", or may have; set force to claim it anyway")
                 .formatted(state.getLastReceiverId()))
         .build();

@@ -93,6 +93,14 @@ public final class KeyReferences {
     }
   }
 
+  /** Records that the event with {@code number} has left the queue before an earlier one. */
+  static void recordDequeued(Run key, String referenceId, long number) {
+    KeyReference reference = findReference(key, referenceId);
+    if (reference != null && reference.getQueueEnd() == number + 1) {
+      putReference(key, referenceId, reference.toBuilder().clearQueueEnd());
+    }
+  }
+
   /** Returns whether {@code receipt} answers the question to {@code KeyRecord.earlier_holder}. */
   static boolean isFromEarlierHolder(KeyReceipt receipt) {
     return receipt.getMember().getClaimId() == 0;

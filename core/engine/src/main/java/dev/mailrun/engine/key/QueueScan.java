@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * Makes dead letters of the events behind a buffered one that stays first in the queue, for one
- * command. They keep their numbers, and leave the queue after that event.
+ * command. Each leaves an item without an event, which keeps its number until that event has left.
  */
 final class QueueScan {
   private final Run key;
@@ -111,15 +111,23 @@ final class QueueScan {
         break;
       }
       QueuedEvent queued = KeyQueue.getEvent(key, number);
-      if (queued.getBuffer() == isBuffered && !queued.getIsResolved()) {
+      if (queued.getBuffer() != isBuffered || !queued.hasEvent()) {
+        continue;
+      }
+      if (!queued.getIsResolved()) {
         long expiryTime = getExpiryTime(state, number, queued);
         if (isBuffered && (now < expiryTime || context.policy().getTimeoutsHeld())) {
           lowerDueTime(expiryTime);
           break;
         }
         copiedBytes += KeyQueue.addDeadLetter(key, queued.getEvent().toBuilder());
-        KeyQueue.putEvent(key, number, queued.toBuilder().setIsResolved(true).build());
       }
+      KeyQueue.releaseEvent(key, queued.getEvent());
+      KeyReferences.recordDequeued(key, queued.getEvent().getReferenceId(), number);
+      KeyQueue.putEvent(key, number, queued.toBuilder().clearEvent().setIsResolved(true).build());
+      state
+          .getCursorsBuilder()
+          .setReleasedCount(state.getCursorsOrBuilder().getReleasedCount() + 1);
     }
     return number;
   }

@@ -66,11 +66,14 @@ public final class PriorStates {
     if (!commit.hasStatusValue() || !context.rules().removesDiscardedStatusValues()) {
       return;
     }
-    // The handler commits at any entry but a step or a marker, so the value precedes that entry.
-    List<HistoryEntry> entries = commit.getEntriesList();
-    boolean precedesLast =
-        !entries.isEmpty() && !entries.getLast().hasStep() && !entries.getLast().hasMarker();
-    run.record.setStatusPosition(run.history.getLength() + entries.size() - (precedesLast ? 1 : 0));
+    // Without status_position the lower bound applies: a worker commits a value before its next
+    // step.
+    int precedingCount = commit.getEntriesCount();
+    while (precedingCount > 0 && !commit.getEntries(precedingCount - 1).hasStep()) {
+      precedingCount--;
+    }
+    run.record.setStatusPosition(
+        Math.max(commit.getStatusPosition(), run.history.getLength() + precedingCount));
   }
 
   /**

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a reset discards, once nothing forbids it. Planning does not change the run. */
 final class ResetPlan {
+  private static final String TRANSFERRED_EVENTS =
+      "Events of the run were re-sent or forwarded to another run";
+
   private final int position;
   private List<HistoryEntry> discarded;
 
@@ -78,7 +81,11 @@ final class ResetPlan {
               .formatted(request.getChosenVersion().getName()));
     }
     plan.mayHaveLostStep = true;
-    plan.completeAndCheck(run, request, plan.findDiscardedEffect(), context);
+    String risk = plan.findDiscardedEffect();
+    if (risk == null && Withdrawal.mayHaveResentEvents(run, plan.discarded)) {
+      risk = TRANSFERRED_EVENTS;
+    }
+    plan.completeAndCheck(run, request, risk, context);
     return plan;
   }
 
@@ -202,7 +209,7 @@ final class ResetPlan {
     } else if (run.record.getCancellation() == CANCELLATION_REQUESTED) {
       return "The run was cancelled, and would execute the steps before its next wait regardless";
     } else if (getWithdrawal().hasTransferredEvents()) {
-      return "Events of the run were re-sent or forwarded to another run";
+      return TRANSFERRED_EVENTS;
     } else if (!run.record.getParentRunId().isEmpty()) {
       return "The parent run was notified of the failure, and is not notified again";
     } else if (failure.getStoppedChildren()) {

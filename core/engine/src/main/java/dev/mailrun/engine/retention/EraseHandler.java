@@ -59,8 +59,8 @@ public final class EraseHandler implements CommandHandler {
     Run stored = handle.getRun();
     if (stored == null || !stored.isVisible() || stored.isKey()) {
       if (!command.getErase().getDryRun()) {
-        // The bytes of a purged run may still be on the disks.
-        partition.recordErasure();
+        // The bytes of a purged run may still be on the disks, also on those of its unknown keys.
+        partition.recordErasure(context.rules().scrubsKeysAtErasure());
       }
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }

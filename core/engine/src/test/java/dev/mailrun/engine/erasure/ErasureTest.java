@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.Commands;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.restore.ArchiveBackups;
 import dev.mailrun.protocol.ChangeFilter;
 import dev.mailrun.protocol.ChangeRange;
@@ -24,6 +25,7 @@ import dev.mailrun.protocol.FeedStatus;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.feed.FeedPositions;
 import java.time.Duration;
@@ -150,6 +152,22 @@ class ErasureTest extends EngineTestBase {
     assertThat(partition.getRun("purged").apply(erase).getCode())
         .isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
     assertThat(partition.engine.getFirstErasureTime()).isPositive();
+  }
+
+  @Test
+  void eachErasureOfAPurgedRunRequiresAScrubOfAllPartitions() {
+    Command.Builder erase = Command.newBuilder().setErase(EraseRun.getDefaultInstance());
+    for (int number = 1; number <= 2; number++) {
+      partition.getRun("purged").apply(erase);
+      partition.restart(SlotRange.ALL);
+      assertThat(partition.engine.getRequiredScrubNumber()).isEqualTo(number);
+      partition.setPolicy(partition.engine.getPolicy().toBuilder().setScrubNumber(number));
+    }
+
+    TestPartition other = mode.createPartition();
+    other.setPolicy(partition.engine.getPolicy().toBuilder());
+    other.beginBatch();
+    assertThat(other.engine.getFirstErasureTime()).isPositive();
   }
 
   @ParameterizedTest

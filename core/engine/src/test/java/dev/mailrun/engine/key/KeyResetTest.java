@@ -199,4 +199,18 @@ class KeyResetTest extends KeyTestBase {
     assertThat(listReferenceIds(run)).containsExactly("b");
     assertThat(describeKey().getSubscriberCount()).isEqualTo(1);
   }
+
+  @Test
+  void bufferedEventThatAnotherHolderHasRefusedNeedsForce() {
+    claimAndFail();
+    send("a", true);
+    TestRun next = partition.startRun("next");
+    next.openWait(createWait("scan").setTimeoutMs(0).setCloseOnTimeout(true));
+    perform(next, KEY_OPERATION_CLAIM);
+    next.complete();
+
+    assertThat(listDeadLetters()).containsExactly("a next");
+    assertThat(finishReset(atPosition(1)).getMessage()).contains("run \"next\"", "force");
+    assertThat(finishReset(atPosition(1).setForce(true)).getCode()).isEqualTo(RESULT_CODE_OK);
+  }
 }

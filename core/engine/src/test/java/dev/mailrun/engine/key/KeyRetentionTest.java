@@ -28,6 +28,7 @@ import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReplyState;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,5 +225,48 @@ class KeyRetentionTest extends KeyTestBase {
     assertThat(request("b", true)).isEqualTo(REPLY_STATE_PENDING);
     serveKey();
     assertThat(request("b", true)).isEqualTo(REPLY_STATE_NONE);
+  }
+
+  @Test
+  void eventThatExpiresBehindAnEarlierOneIsNoLongerQueued() {
+    send("early", true);
+    TestRun key = partition.getRun(RECORD_ID);
+    long unreadBytes =
+        partition.callPinned(RECORD_ID, handle -> handle.getRun().record.getUnreadBytes());
+    partition.setPolicy(partition.engine.getPolicy().toBuilder().setKeyBufferTimeoutMs(10));
+    request("late", true);
+    advanceTime(10);
+    key.acknowledge(1);
+
+    assertThat(describeKey().getQueuedCount()).isEqualTo(1);
+    assertThat(request("late", true)).isEqualTo(REPLY_STATE_NONE);
+    assertThat(
+            partition.<Long>callPinned(
+                RECORD_ID, handle -> handle.getRun().record.getUnreadBytes()))
+        .isEqualTo(unreadBytes);
+    assertThat(listReferenceIds(startMember("holder", KEY_OPERATION_CLAIM)))
+        .containsExactly("early");
+    assertThat(describeKey().getQueuedCount()).isZero();
+    assertThat(
+            partition.<Long>callPinned(
+                RECORD_ID, handle -> handle.getRun().record.getUnreadBytes()))
+        .isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/fix-reset-09-dead-letter-of-subscriber.md",
+      messagePattern = "the answer to the retry")
+  void referenceIdLastsAsLongAsTheDeadLetterOfASubscriber() {
+    TestRun subscriber = startMember("subscriber", KEY_OPERATION_SUBSCRIBE);
+    send("a", false);
+    serveKey();
+    subscriber.complete();
+    finish(subscriber);
+    advanceTime(2 * RETENTION_MILLIS);
+    startMember("holder", KEY_OPERATION_CLAIM);
+
+    assertThat(subscriber.describe().getDeadLetterCount()).isEqualTo(1);
+    assertThat(send("a", false)).as("the answer to the retry").startsWith("DUPLICATE");
   }
 }

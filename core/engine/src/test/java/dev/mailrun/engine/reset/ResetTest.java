@@ -8,6 +8,7 @@ import static dev.mailrun.engine.Commands.createSend;
 import static dev.mailrun.engine.Commands.createStep;
 import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.DeadLetterCause.DEAD_LETTER_CAUSE_UNFINISHED;
+import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
@@ -56,6 +57,7 @@ import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -387,6 +389,52 @@ class ResetTest extends EngineTestBase {
     assertThat(run.describe().hasCustomStatus()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusValueBeforeAKeptMarkerIsKept(boolean hasPosition) {
+    CommitTask.Builder commit =
+        createCommit(createStep("quote", "done"), createMarker(MARKER_KIND_TIME, "", 1))
+            .setStatusValue(createPayload("charging"));
+    run.commit(hasPosition ? commit.setStatusPosition(1) : commit);
+    failAtStep();
+
+    assertThat(reset(ResetRun.newBuilder()).getResetPosition()).isEqualTo(2);
+    assertThat(run.describe().getCustomStatus()).isEqualTo(createPayload("charging"));
+    run.fail();
+    reset(atPosition(1));
+    assertThat(run.describe().hasCustomStatus()).isFalse();
+  }
+
+  @Test
+  void statusValueAfterAKeptMarkerIsRemoved() {
+    run.commit(
+        createCommit(createMarker(MARKER_KIND_TIME, "", 1))
+            .setStatusValue(createPayload("charging"))
+            .setStatusPosition(1));
+    failAtStep();
+
+    assertThat(reset(ResetRun.newBuilder()).getResetPosition()).isEqualTo(1);
+    assertThat(run.describe().hasCustomStatus()).isFalse();
+  }
+
+  @Test
+  void parkedRunWithAResentEventNeedsForce() {
+    partition.startRun("other");
+    run.send("payment", "p1");
+    run.openWait(createWait("payment"));
+    run.commit(createCommit(createDecodeFailure(1)));
+    run.failTask(true);
+    run.resend(
+        ResendDeadLetter.newBuilder()
+            .setSequence(1)
+            .setTargetRunId("other")
+            .setForce(true)
+            .setRequestToken(1));
+    run.deliverNext();
+
+    assertNeedsForce(atPosition(0), "re-sent");
+  }
+
   @Test
   void labelAfterAKeptStepReverts() {
     run.commit(
@@ -606,5 +654,24 @@ class ResetTest extends EngineTestBase {
       entries.addAll(page.getHistoryList());
     } while (page.getHasMore());
     return entries;
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/fix-reset-05-read-of-earlier-generation.md",
+      messagePattern = "the payment after the second failure")
+  void readOfTheEarlierGenerationIsADeadLetterAfterASecondFailure() {
+    run.send("payment", "p1");
+    run.openWait(createWait("payment"));
+    run.continueAsNew();
+    run.send("customs", "c1");
+    run.openWait(createWait("customs"));
+    failAtStep();
+    assertThat(reset(atPosition(0)).getCode()).isEqualTo(RESULT_CODE_OK);
+    failAtStep();
+
+    assertThat(run.getEvent(1).getState())
+        .as("the payment after the second failure")
+        .isEqualTo(EVENT_STATE_DEAD_LETTER);
   }
 }

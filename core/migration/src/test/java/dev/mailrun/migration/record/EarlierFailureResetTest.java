@@ -4,10 +4,12 @@ import static dev.mailrun.protocol.EventState.EVENT_STATE_DEAD_LETTER;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_OCCURRENCE;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_POSITION;
+import static dev.mailrun.protocol.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.Commands;
@@ -17,7 +19,10 @@ import dev.mailrun.engine.TestRun;
 import dev.mailrun.migration.EarlierPartitions;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ResetRun;
+import dev.mailrun.protocol.StartChildEntry;
+import dev.mailrun.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class EarlierFailureResetTest {
@@ -124,5 +129,33 @@ class EarlierFailureResetTest {
     run.fail();
 
     assertThat(run.getEventStates()).containsExactly(EVENT_STATE_DEAD_LETTER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/fix-reset-07-child-of-version-4.md",
+      messagePattern = "the child after the close of its parent")
+  void childThatFailedUnderVersion4ObeysItsClosePolicy() {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(4));
+    var start =
+        StartChildEntry.newBuilder()
+            .setRunId("leg")
+            .setWorkflow("leg")
+            .setParentClosePolicy(PARENT_CLOSE_POLICY_TERMINATE);
+    run.commit(Commands.createCommit(HistoryEntry.newBuilder().setStartChild(start).build()));
+    run.deliverNext();
+    TestRun child = partition.getRun("leg");
+    child.fail();
+    partition.runBackgroundWork();
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
+    child.apply(
+        Command.newBuilder()
+            .setReset(ResetRun.newBuilder().setPosition(0).setForce(true).setRequestToken(1)));
+    run.complete();
+    partition.runBackgroundWork();
+
+    assertThat(child.describe().getStatus())
+        .as("the child after the close of its parent")
+        .isNotEqualTo(RUN_STATUS_RUNNING);
   }
 }

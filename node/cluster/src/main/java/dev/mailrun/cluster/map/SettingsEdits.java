@@ -127,7 +127,7 @@ public final class SettingsEdits {
    * <p>A restore begins on all partitions before any loads, so the cluster then stops awaiting it.
    *
    * <p>The first erasure concerns all nodes, since each may have bytes of a partition that has
-   * left.
+   * left. So does each erasure of an absent run, whose keys are unknown.
    */
   public static ClusterMap applyReports(ClusterMap map, Collection<GroupReport> groups) {
     ClusterSettings settings = map.getSettings();
@@ -136,9 +136,11 @@ public final class SettingsEdits {
     boolean awaitingRestore = settings.getAwaitingRestore();
     boolean isLoading = false;
     long firstErasureTime = settings.getFirstErasureTime();
+    long scrubNumber = settings.getScrubNumber();
     for (GroupReport group : groups) {
       SettingsReport report = group.getSettings();
       firstErasureTime = firstErasureTime == 0 ? report.getFirstErasureTime() : firstErasureTime;
+      scrubNumber = Math.max(scrubNumber, report.getRequiredScrubNumber());
       boolean isAhead = report.getRevision() > settings.getRevision();
       awaitingRestore &= !report.getLoadingBackup() && (!isAhead || report.getAwaitingRestore());
       if (report.getRevision() >= settings.getRevision()) {
@@ -147,7 +149,8 @@ public final class SettingsEdits {
         isLoading |= report.getLoadingBackup();
       }
     }
-    ClusterSettings.Builder changed = settings.toBuilder().setFirstErasureTime(firstErasureTime);
+    ClusterSettings.Builder changed =
+        settings.toBuilder().setFirstErasureTime(firstErasureTime).setScrubNumber(scrubNumber);
     if (isLoading && map.getStateMachineVersion() >= RESTORED_STATE_MACHINE_VERSION) {
       changed.setRestored(true);
     }
@@ -156,6 +159,7 @@ public final class SettingsEdits {
             && awaitingRestore == settings.getAwaitingRestore()
             && changed.getRestored() == settings.getRestored()
             && firstErasureTime == settings.getFirstErasureTime()
+            && scrubNumber == settings.getScrubNumber()
         ? map
         : replaceSettings(
             map, changed.setTimeoutsHeld(held).setAwaitingRestore(awaitingRestore), revision + 1);

@@ -133,6 +133,7 @@ public final class Partitions implements StateMachine.Factory {
             .setTimeoutsHeld(engine.getPolicy().getTimeoutsHeld())
             .setLoadingBackup(engine.isLoadingBackup())
             .setFirstErasureTime(engine.getFirstErasureTime())
+            .setRequiredScrubNumber(engine.getRequiredScrubNumber())
             .setAwaitingRestore(engine.getPolicy().getAwaitingRestore());
       }
     }

@@ -37,6 +37,7 @@ final class CommitBuffer {
   private final String runId;
   private final long instanceId;
   private final int generation;
+  private final boolean reportsStatusPosition;
   private final List<HistoryEntry> entries = new ArrayList<>(2);
 
   /** The scheme that the handler uses, if the run has not recorded one. */
@@ -50,6 +51,10 @@ final class CommitBuffer {
   private int undecodableBytes;
   private boolean hasUnrecordedStep;
   private @Nullable Payload statusValue;
+
+  /** The number of buffered entries that precede {@link #statusValue}. */
+  private int statusEntryIndex;
+
   private @Nullable UnreadEventPolicy policy;
   private @Nullable LabelBuffer labels;
 
@@ -58,6 +63,7 @@ final class CommitBuffer {
     this.runId = task.getRunId();
     this.instanceId = task.getInstanceId();
     this.generation = task.getGeneration();
+    this.reportsStatusPosition = task.getStateMachineVersion() >= 5;
     this.unrecordedKeyScheme =
         task.getKeyScheme() == KeyScheme.KEY_SCHEME_UNSPECIFIED
             ? StepKeys.selectScheme(task)
@@ -72,6 +78,7 @@ final class CommitBuffer {
     this.runId = previous.runId;
     this.instanceId = previous.instanceId;
     this.generation = previous.generation;
+    this.reportsStatusPosition = previous.reportsStatusPosition;
     this.unrecordedKeyScheme = null;
     this.unrecordedCodec = null;
   }
@@ -112,6 +119,7 @@ final class CommitBuffer {
 
   void setStatusValue(Payload statusValue) {
     this.statusValue = statusValue;
+    statusEntryIndex = entries.size();
   }
 
   /** Sets a label to its encoded form {@code label}, or removes it if that is null. */
@@ -230,6 +238,9 @@ final class CommitBuffer {
             .setPosition(position);
     if (statusValue != null) {
       commit.setStatusValue(statusValue);
+      if (reportsStatusPosition) {
+        commit.setStatusPosition(position + Math.min(statusEntryIndex, entries.size()));
+      }
       statusValue = null;
     }
     if (policy != null) {

@@ -86,6 +86,23 @@ final class StepReplayTest {
   }
 
   @Test
+  void commitHasThePositionOfItsStatusValue() {
+    harness.run(
+        (context, unused) -> {
+          context.step("first", step -> {});
+          context.currentTime();
+          context.setStatusValue("charging");
+          context.currentTime();
+          context.step("second", step -> {});
+          return null;
+        });
+    assertThat(harness.getCommits())
+        .filteredOn(CommitTask::hasStatusValue)
+        .extracting(CommitTask::getStatusPosition)
+        .containsExactly(2);
+  }
+
+  @Test
   void retriesWithDurableBackoffAndOneIdempotencyKey() {
     List<String> keys = new CopyOnWriteArrayList<>();
     var options =
