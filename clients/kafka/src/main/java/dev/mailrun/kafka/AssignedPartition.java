@@ -38,6 +38,9 @@ final class AssignedPartition {
   /** It exceeds the time in which Kafka replaces a failed leader. */
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
+  /** The room that refusals leave in a commit for a reset notice, which is truncated to fit. */
+  private static final int MIN_NOTICE_LENGTH = 64;
+
   final TopicPartition id;
   final Backlog backlog = new Backlog();
   final LagEstimator lag = new LagEstimator(backlog);
@@ -95,14 +98,23 @@ final class AssignedPartition {
     boolean isReleased =
         isRevoked && backlog.getRecordCount() == 0 && backlog.lease.isExclusive(nowNanos);
     String holder = isReleased ? "" : leaseId;
-    int fixedLength =
-        new CommitMetadata(topicIdentity, clusterIdentity, leaseId, "").format().length();
-    Backlog.Checkpoint checkpoint = backlog.createCheckpoint(maxMetadataLength - fixedLength);
+    int freeLength =
+        maxMetadataLength
+            - new CommitMetadata(topicIdentity, clusterIdentity, leaseId, "", "").format().length();
+    Backlog.Checkpoint checkpoint = backlog.createCheckpoint(freeLength - MIN_NOTICE_LENGTH);
     if (checkpoint == null) {
       return null;
     }
+    String notice = checkpoint.resetNotice();
+    int noticeLength =
+        Math.clamp(freeLength - checkpoint.refusedOffsets().length(), 0, notice.length());
     var metadata =
-        new CommitMetadata(topicIdentity, clusterIdentity, holder, checkpoint.refusedOffsets());
+        new CommitMetadata(
+            topicIdentity,
+            clusterIdentity,
+            holder,
+            checkpoint.refusedOffsets(),
+            notice.substring(0, noticeLength));
     OffsetAndMetadata position = checkpoint.position();
     var offset =
         new OffsetAndMetadata(position.offset(), position.leaderEpoch(), metadata.format());

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.mailrun.kafka.RefusedOffsets.Refusal;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,16 @@ final class Backlog {
    */
   record Progress(long completedOffset, long readOffset, int recordCount, long firstTimestamp) {}
 
-  /** The contents of one commit. {@code refusals} wait for it. */
-  record Checkpoint(OffsetAndMetadata position, String refusedOffsets, List<Refusal> refusals) {}
+  /**
+   * The contents of one commit. {@code refusals} wait for it.
+   *
+   * @param resetNotice the messages of the unwritten notices of offset resets, or empty
+   */
+  record Checkpoint(
+      OffsetAndMetadata position,
+      String refusedOffsets,
+      List<Refusal> refusals,
+      String resetNotice) {}
 
   final Lease lease = new Lease();
 
@@ -32,6 +42,7 @@ final class Backlog {
   volatile long truncationOffset = Long.MAX_VALUE;
 
   private final RefusedOffsets refusedOffsets = new RefusedOffsets();
+  private final Map<PendingRecord, String> messagesByNotice = new LinkedHashMap<>();
   private @Nullable PendingRecord first;
   private @Nullable PendingRecord last;
   private @Nullable OffsetAndMetadata readPosition;
@@ -45,6 +56,12 @@ final class Backlog {
       insertRecord(record, null);
     }
     readPosition = nextPosition;
+  }
+
+  /** Adds the dead letter of an offset reset, whose offset is negative. */
+  synchronized void addNotice(PendingRecord notice, String message) {
+    insertRecord(notice, first);
+    messagesByNotice.put(notice, message);
   }
 
   /** Adds and removes records at any offsets, without completing one. */
@@ -80,6 +97,9 @@ final class Backlog {
 
   /** Lets commits pass {@code record}. It is called once for each record. */
   synchronized void completeRecord(PendingRecord record) {
+    if (record.record.offset() < 0) {
+      messagesByNotice.remove(record);
+    }
     refusedOffsets.completeOffset(record.record.offset());
     removeRecord(record);
   }
@@ -120,6 +140,14 @@ final class Backlog {
     }
   }
 
+  synchronized boolean isDeferred(PendingRecord record) {
+    return refusedOffsets.isDeferred(record.record.offset());
+  }
+
+  synchronized boolean withdrawRefusal(PendingRecord record) {
+    return refusedOffsets.withdrawRefusal(record.record.offset());
+  }
+
   synchronized boolean hasUncommittedRefusal() {
     return refusedOffsets.hasUncommittedRefusal();
   }
@@ -133,8 +161,20 @@ final class Backlog {
       return null;
     }
     refusedOffsets.compactRanges(position.offset(), first, getReadPosition().offset());
-    List<Refusal> refusals = refusedOffsets.admitRefusals(position.offset(), maxLength);
-    return new Checkpoint(position, refusedOffsets.format(), refusals);
+    long markerOffset = hasUncommittedRefusal() ? findMarkerOffset() : Long.MAX_VALUE;
+    List<Refusal> refusals =
+        refusedOffsets.admitRefusals(position.offset(), markerOffset, maxLength);
+    String resetNotice = String.join(". ", messagesByNotice.values());
+    return new Checkpoint(position, refusedOffsets.format(), refusals, resetNotice);
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if no record is evicted. */
+  private long findMarkerOffset() {
+    PendingRecord pending = first;
+    while (pending != null && !pending.isMarker) {
+      pending = pending.next;
+    }
+    return pending == null ? Long.MAX_VALUE : pending.record.offset();
   }
 
   synchronized void handleCommit(Checkpoint checkpoint) {
@@ -161,15 +201,16 @@ final class Backlog {
 
   /**
    * Returns the offset before which all records have completed. It is null until the position is
-   * known, and while the notice of an offset reset is pending, whose offset is negative.
+   * known.
    */
   synchronized @Nullable OffsetAndMetadata findCompletedPosition() {
-    if (first == null) {
-      return readPosition;
+    PendingRecord pending = first;
+    while (pending != null && pending.record.offset() < 0) {
+      pending = pending.next;
     }
-    return first.record.offset() < 0
-        ? null
-        : new OffsetAndMetadata(first.record.offset(), first.record.leaderEpoch(), "");
+    return pending == null
+        ? readPosition
+        : new OffsetAndMetadata(pending.record.offset(), pending.record.leaderEpoch(), "");
   }
 
   /** Returns null until the position is known. */

@@ -1,15 +1,18 @@
 package dev.mailrun.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import dev.mailrun.kafka.AssignedPartition.Commit;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -19,7 +22,7 @@ import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.jspecify.annotations.Nullable;
 
-/** Commits the partitions of one consumer, with one request at a time. */
+/** Commits the partitions of one consumer, in rounds that do not overlap. */
 final class Committer {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
@@ -29,6 +32,12 @@ final class Committer {
   /** The default of the brokers' {@code offset.metadata.max.bytes}. */
   private static final int MAX_METADATA_LENGTH = 4_096;
 
+  /**
+   * The group's coordinator writes a request as one record batch, which {@code message.max.bytes}
+   * limits to 1 MiB by default. With the longest metadata, a request has about a quarter of that.
+   */
+  private static final int MAX_PARTITIONS_PER_REQUEST = 64;
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final Consumer<byte[], byte[]> consumer;
@@ -36,7 +45,7 @@ final class Committer {
   private final Supplier<String> clusterIdentity;
   private final Health health;
   private long lastStartNanos = System.nanoTime();
-  private boolean isCommitting;
+  private int pendingRequestCount;
   private boolean isUrgent;
   private boolean hasFailed;
 
@@ -61,7 +70,7 @@ final class Committer {
     long startNanos = System.nanoTime();
     isUrgent = partitions.stream().anyMatch(partition -> partition.needsCommit(startNanos));
     long intervalNanos = isUrgent && !hasFailed ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
-    if (isCommitting || startNanos - lastStartNanos < intervalNanos) {
+    if (pendingRequestCount > 0 || startNanos - lastStartNanos < intervalNanos) {
       return;
     }
     lastStartNanos = startNanos;
@@ -69,23 +78,36 @@ final class Committer {
     if (commits.isEmpty()) {
       return;
     }
-    isCommitting = true;
-    try {
-      consumer.commitAsync(
-          getOffsets(commits), (_, failure) -> handleResult(commits, startNanos, failure));
-    } catch (KafkaException e) {
-      isCommitting = false;
-      throw e;
+    hasFailed = false;
+    for (Map<AssignedPartition, Commit> request : splitCommits(commits)) {
+      pendingRequestCount++;
+      try {
+        consumer.commitAsync(
+            getOffsets(request), (_, failure) -> handleResult(request, startNanos, failure));
+      } catch (KafkaException e) {
+        pendingRequestCount--;
+        throw e;
+      }
     }
   }
 
   /** Makes the last commit of {@code partitions}, which read no further record. */
   void commitRevoked(Collection<AssignedPartition> partitions) throws InterruptedException {
     try {
-      consumer.commitSync(getOffsets(createCommits(partitions, true)), REQUEST_TIMEOUT);
+      for (Map<AssignedPartition, Commit> request : splitCommits(createCommits(partitions, true))) {
+        consumer.commitSync(getOffsets(request), REQUEST_TIMEOUT);
+      }
     } catch (KafkaException e) {
       reportFailure(e);
     }
+  }
+
+  private static List<Map<AssignedPartition, Commit>> splitCommits(
+      Map<AssignedPartition, Commit> commits) {
+    return commits.entrySet().stream()
+        .gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_REQUEST))
+        .map(entries -> entries.stream().collect(toMap(Map.Entry::getKey, Map.Entry::getValue)))
+        .toList();
   }
 
   private Map<AssignedPartition, Commit> createCommits(
@@ -140,8 +162,8 @@ final class Committer {
 
   private void handleResult(
       Map<AssignedPartition, Commit> commits, long startNanos, @Nullable Exception failure) {
-    isCommitting = false;
-    hasFailed = failure != null;
+    pendingRequestCount--;
+    hasFailed |= failure != null;
     if (failure == null) {
       commits.forEach((partition, commit) -> partition.handleCommit(commit, startNanos));
     } else {

@@ -277,9 +277,7 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
       partition.backlog.truncationOffset = sample.endOffset();
     }
     // The pending records may no longer exist anywhere else, and they precede the new position.
-    if (partition.suspension != null
-        && partition.backlog.getSizeBytes() == 0
-        && !components.deletedPartitions().hasRecords(partition.id)) {
+    if (partition.suspension != null && partition.backlog.getSizeBytes() == 0) {
       seekPartition(partition, partition.suspension, sample);
     }
     if (partition.suspension == null && inspector.areBrokersCurrent()) {
@@ -305,6 +303,12 @@ final class Connector implements ConsumerRebalanceListener, AutoCloseable {
     StartPosition start = AssignedPartition.chooseStart(suspension, sample.committed(), sample);
     if (suspension instanceof AssignedPartition.Assigned) {
       partition.inheritCommit(sample);
+      RecordDispatcher dispatcher = components.dispatcher();
+      dispatcher.setPredecessors(
+          partition.backlog, components.deletedPartitions().listBacklogs(id));
+      if (!partition.inherited.resetNotice().isEmpty()) {
+        dispatcher.addResetNotice(id, partition.backlog, partition.inherited.resetNotice());
+      }
     }
     consumer.seek(id, start.position());
     consumer.resume(List.of(id));

@@ -1,6 +1,7 @@
 package dev.mailrun.kafka;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
@@ -26,8 +27,10 @@ final class DeletedPartitions {
     dispatcher.addResetNotice(id, backlog, message);
   }
 
-  boolean hasRecords(TopicPartition id) {
-    return idsByBacklog.containsValue(id);
+  List<Backlog> listBacklogs(TopicPartition id) {
+    return idsByBacklog.keySet().stream()
+        .filter(backlog -> id.equals(idsByBacklog.get(backlog)))
+        .toList();
   }
 
   /** Forgets the completed partitions, and returns the size of the others. */

@@ -91,8 +91,8 @@ final class Forwarder {
   record Settings(@Nullable String startWorkflow, Duration waitTimeout) {}
 
   /**
-   * At any time, it waits for exactly one of a window, an answer, a timer, a lease, a commit or a
-   * reload.
+   * At any time, it waits for exactly one of a window, an answer, a timer, a lease, a commit, a
+   * reload or its target's queue of a deleted topic.
    */
   private static final class TargetQueue {
     final SourcePartition source;
@@ -115,6 +115,18 @@ final class Forwarder {
 
     int uncommittedRefusalCount;
 
+    /** The last of the uncommitted refusals, in order. No completed record follows one. */
+    final ArrayDeque<PendingRecord> trailingRefusals = new ArrayDeque<>(0);
+
+    /** The last record that was refused, while it is uncommitted. */
+    @Nullable PendingRecord lastRefusal;
+
+    /** Whether it was evicted since the last reload because the commit had no room. */
+    boolean isDeferred;
+
+    /** The queues of re-created topics that wait for the end of this one. */
+    final List<TargetQueue> successors = new ArrayList<>(0);
+
     TargetQueue(SourcePartition source, String runId) {
       this.source = source;
       this.runId = runId;
@@ -126,6 +138,9 @@ final class Forwarder {
     final Map<String, TargetQueue> queuesByRunId = new HashMap<>();
     final List<TargetQueue> awaitingLease = new ArrayList<>();
     final List<TargetQueue> awaitingReload = new ArrayList<>();
+
+    /** The backlogs of the same partition in deleted topics. */
+    List<Backlog> predecessors = List.of();
 
     /** It is null until the first eviction. */
     RecordReloader.@Nullable Source reloadSource;
@@ -238,6 +253,11 @@ final class Forwarder {
     }
   }
 
+  /** Makes each target of {@code backlog} wait for its own records in {@code predecessors}. */
+  void setPredecessors(Backlog backlog, List<Backlog> predecessors) {
+    sources.computeIfAbsent(backlog, SourcePartition::new).predecessors = predecessors;
+  }
+
   private static void updateWindowCount(TargetQueue queue, int previousCount) {
     if (queue.window != null) {
       queue.window.recordCount += queue.records.size() - previousCount;
@@ -252,28 +272,85 @@ final class Forwarder {
     }
     source.reloadSource = reloadSource;
     var changes = new Changes();
+    List<TargetQueue> withdrawnQueues = new ArrayList<>();
     for (TargetQueue queue : source.queuesByRunId.values()) {
-      int previousCount = queue.records.size();
-      queue.all.evictRecords(queue.isBlocked, changes);
-      updateWindowCount(queue, previousCount);
+      if (queue.lastRefusal != null && backlog.isDeferred(queue.lastRefusal)) {
+        evictRefusals(queue, changes);
+        if (queue.uncommittedRefusalCount == 0) {
+          withdrawnQueues.add(queue);
+        }
+      } else {
+        int previousCount = queue.records.size();
+        queue.all.evictRecords(queue.isBlocked ? 1 : Integer.MAX_VALUE, changes);
+        updateWindowCount(queue, previousCount);
+      }
     }
     backlog.applyChanges(changes);
+    withdrawnQueues.forEach(this::resumeQueue);
   }
 
-  /** Returns null if no queue waits for evicted records, or the backlogs have {@code maxBytes}. */
+  /**
+   * Evicts the refused records that have no room in the commit, with those behind them. They are
+   * sent again after their reload, which keeps the order because no later one has been stored.
+   */
+  private static void evictRefusals(TargetQueue queue, Changes changes) {
+    boolean isInDoubt = queue.records.stream().anyMatch(record -> record.isInDoubt);
+    ArrayDeque<PendingRecord> refusals = queue.trailingRefusals;
+    while (!isInDoubt
+        && !refusals.isEmpty()
+        && queue.source.backlog.withdrawRefusal(refusals.getLast())) {
+      PendingRecord record = refusals.removeLast();
+      // The refusal has answered its own attempt.
+      record.isInDoubt = false;
+      queue.records.addFirst(record);
+      queue.uncommittedRefusalCount--;
+      queue.lastRefusal = null;
+      queue.isDeferred = true;
+    }
+    queue.all.evictRecords(0, changes);
+  }
+
+  /**
+   * Returns null if no reload is due. One that the committed offset waits for is always due, since
+   * only it makes room in the commit. No other is due while the backlogs have {@code maxBytes}, or
+   * for a deferred queue.
+   */
   RecordReloader.@Nullable Request takeReloadRequest(long maxBytes) {
-    if (sourcesToReload.isEmpty()
-        || sources.keySet().stream().mapToLong(Backlog::getSizeBytes).sum() >= maxBytes) {
-      return null;
+    boolean isFull = sources.keySet().stream().mapToLong(Backlog::getSizeBytes).sum() >= maxBytes;
+    for (SourcePartition source : List.copyOf(sourcesToReload)) {
+      boolean isUrgent = isReloadUrgent(source);
+      RecordReloader.Source reloadSource = requireNonNull(source.reloadSource);
+      if (isFull) {
+        if (!isUrgent) {
+          continue;
+        }
+        evictRecords(source.backlog, reloadSource);
+      }
+      Map<String, EvictedRange> ranges = new HashMap<>();
+      for (TargetQueue queue : source.awaitingReload) {
+        if (isUrgent || !queue.isDeferred) {
+          queue.isDeferred = false;
+          ranges.put(queue.runId, requireNonNull(queue.all.findEvictedRange()));
+        }
+      }
+      if (!ranges.isEmpty()) {
+        source.awaitingReload.removeIf(queue -> !queue.isDeferred);
+        sourcesToReload.remove(source);
+        if (!source.awaitingReload.isEmpty()) {
+          sourcesToReload.add(source);
+        }
+        return new RecordReloader.Request(source.backlog, reloadSource, ranges);
+      }
     }
-    SourcePartition source = sourcesToReload.iterator().next();
-    sourcesToReload.remove(source);
-    Map<String, EvictedRange> ranges = new HashMap<>();
-    for (TargetQueue queue : source.awaitingReload) {
-      ranges.put(queue.runId, requireNonNull(queue.all.findEvictedRange()));
-    }
-    source.awaitingReload.clear();
-    return new RecordReloader.Request(source.backlog, requireNonNull(source.reloadSource), ranges);
+    return null;
+  }
+
+  private static boolean isReloadUrgent(SourcePartition source) {
+    long completedOffset = requireNonNull(source.backlog.findCompletedPosition()).offset();
+    return source.backlog.lease.isUnlimited()
+        || source.awaitingReload.stream()
+            .map(queue -> requireNonNull(queue.all.findEvictedRange()))
+            .anyMatch(range -> range.startOffset() <= completedOffset);
   }
 
   void restoreRecords(RecordReloader.Request request, RecordReloader.Result result) {
@@ -336,7 +413,20 @@ final class Forwarder {
     if (source.backlog.isRevoked()
         || (queue.records.isEmpty() && queue.all.findEvictedRange() == null)) {
       source.queuesByRunId.remove(queue.runId);
+      for (TargetQueue successor : queue.successors) {
+        successor.isBlocked = false;
+        resumeQueue(successor);
+      }
       return;
+    }
+    for (Backlog backlog : source.predecessors) {
+      SourcePartition deleted = sources.get(backlog);
+      TargetQueue predecessor = deleted == null ? null : deleted.queuesByRunId.get(queue.runId);
+      if (predecessor != null) {
+        queue.isBlocked = true;
+        predecessor.successors.add(queue);
+        return;
+      }
     }
     if (queue.records.isEmpty()) {
       source.awaitingReload.add(queue);
@@ -480,6 +570,7 @@ final class Forwarder {
       if (isClosed) {
         refuseFirstRecord(queue, result);
       } else {
+        queue.trailingRefusals.clear();
         completeRecord(queue.records.remove(), result);
       }
     }
@@ -566,10 +657,17 @@ final class Forwarder {
   private void refuseFirstRecord(TargetQueue queue, CommandResult result) {
     PendingRecord record = queue.records.remove();
     queue.uncommittedRefusalCount++;
+    queue.trailingRefusals.add(record);
+    queue.lastRefusal = record;
+    queue.isBlocked = false;
     Runnable handleCommit =
         () -> {
           deadLetters.writeDeadLetter(record, formatReason(result.getCode()), result.getMessage());
+          if (record.equals(queue.trailingRefusals.peekFirst())) {
+            queue.trailingRefusals.removeFirst();
+          }
           if (--queue.uncommittedRefusalCount == 0) {
+            queue.lastRefusal = null;
             resumeQueue(queue);
           }
         };

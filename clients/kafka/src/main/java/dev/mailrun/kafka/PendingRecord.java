@@ -1,6 +1,7 @@
 package dev.mailrun.kafka;
 
 import dev.mailrun.protocol.Command;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -56,13 +57,13 @@ final class PendingRecord {
     sizeBytes = byteCount;
   }
 
-  /** Returns a marker with the position of this record, and without its contents. */
-  PendingRecord createMarker(int evictedCount) {
+  /** Returns a marker at the start of {@code range}, with the timestamp of this record. */
+  PendingRecord createMarker(TargetRecords.EvictedRange range, int evictedCount) {
     var position =
         new ConsumerRecord<byte[], byte[]>(
             record.topic(),
             record.partition(),
-            record.offset(),
+            range.startOffset(),
             record.timestamp(),
             record.timestampType(),
             0,
@@ -70,7 +71,10 @@ final class PendingRecord {
             null,
             null,
             new RecordHeaders(),
-            record.leaderEpoch());
+            // A commit with an epoch that has ended before its offset looks like a truncation.
+            range.startOffset() == record.offset()
+                ? record.leaderEpoch()
+                : Optional.of(range.maxLeaderEpoch()).filter(epoch -> epoch >= 0));
     return new PendingRecord(backlog, position, null, true, evictedCount);
   }
 

@@ -76,16 +76,21 @@ record RecordDispatcher(
     return position.offset() == next.offset();
   }
 
-  /** Writes the dead letter {@code offset_reset}, which precedes any further commit. */
+  /**
+   * Writes the dead letter {@code offset_reset}, which each commit includes until it is written.
+   */
   void addResetNotice(TopicPartition id, Backlog backlog, String message) {
     LOG.error("{}: {}", id, message);
     metrics.countOffsetReset();
     var record = new ConsumerRecord<byte[], byte[]>(id.topic(), id.partition(), -1, null, null);
     var notice = new PendingRecord(backlog, record, null);
-    var changes = new TargetRecords.Changes();
-    changes.added().add(notice);
-    backlog.applyChanges(changes);
+    backlog.addNotice(notice, message);
     deadLetters.writeDeadLetter(notice, "offset_reset", message);
+  }
+
+  /** Makes each target of {@code backlog} wait for its own records in {@code predecessors}. */
+  void setPredecessors(Backlog backlog, List<Backlog> predecessors) {
+    loop.execute(() -> forwarder.setPredecessors(backlog, predecessors));
   }
 
   /** Makes room in {@code backlog} for the targets that are not blocked. */

@@ -40,6 +40,9 @@ final class RefusedOffsets {
   /** No refused record has a higher one. */
   private int leaderEpoch = -1;
 
+  /** The last admission had no room for the refusals from this offset on, behind a marker. */
+  private long deferredOffset = Long.MAX_VALUE;
+
   /** Adopts the result of a former owner's {@link #format}. */
   void parse(String text) {
     Matcher matcher = RANGE.matcher(text);
@@ -105,6 +108,18 @@ final class RefusedOffsets {
     waitingByOffset.put(refusal.pending().record.offset(), refusal);
   }
 
+  /** Returns whether the refusal of {@code offset} has no room until a marker has advanced. */
+  boolean isDeferred(long offset) {
+    return offset >= deferredOffset && waitingByOffset.containsKey(offset);
+  }
+
+  /**
+   * Removes the refusal of {@code offset} if it {@link #isDeferred}, and returns whether it was.
+   */
+  boolean withdrawRefusal(long offset) {
+    return isDeferred(offset) && waitingByOffset.remove(offset) != null;
+  }
+
   boolean hasUncommittedRefusal() {
     return !waitingByOffset.isEmpty() || !uncommitted.isEmpty();
   }
@@ -150,10 +165,12 @@ final class RefusedOffsets {
   /**
    * Gives waiting refusals a range while the text fits in {@code maxLength}, and returns all whose
    * range is not known to be committed. The one at {@code completedOffset} always gets a range,
-   * because only its completion makes room.
+   * because only its completion makes room. Ranges behind {@code markerOffset}, that of the first
+   * marker, cannot be merged. So they leave half of the text to the refusals that precede it.
    */
-  List<Refusal> admitRefusals(long completedOffset, int maxLength) {
+  List<Refusal> admitRefusals(long completedOffset, long markerOffset, int maxLength) {
     int freeLength = maxLength - RESERVED_LENGTH - format().length();
+    deferredOffset = Long.MAX_VALUE;
     for (Iterator<Refusal> refusals = waitingByOffset.values().iterator(); refusals.hasNext(); ) {
       Refusal refusal = refusals.next();
       ConsumerRecord<?, ?> record = refusal.pending().record;
@@ -162,7 +179,8 @@ final class RefusedOffsets {
       Map.Entry<Long, Range> previous = rangesByStart.floorEntry(offset);
       long previousEndOffset = previous == null ? 0 : previous.getValue().endOffset();
       freeLength -= formatRange(previousEndOffset, offset, range).length();
-      if (freeLength < 0 && offset != completedOffset) {
+      if (freeLength < (offset > markerOffset ? maxLength / 2 : 0) && offset != completedOffset) {
+        deferredOffset = Math.max(offset, markerOffset);
         break;
       }
       rangesByStart.put(offset, range);

@@ -47,12 +47,12 @@ final class TargetRecords {
   }
 
   /**
-   * Evicts the records that follow evicted ones. If {@code isBlocked}, it also evicts the sendable
-   * ones, except for the first and those in doubt.
+   * Evicts the records that follow evicted ones, and the sendable ones except for the first {@code
+   * retainedCount} and those in doubt.
    */
-  void evictRecords(boolean isBlocked, Changes changes) {
+  void evictRecords(int retainedCount, Changes changes) {
     var preceding = new ArrayDeque<PendingRecord>(0);
-    while (isBlocked && sendable.size() > 1 && !sendable.getLast().isInDoubt) {
+    while (sendable.size() > retainedCount && !sendable.getLast().isInDoubt) {
       preceding.addFirst(sendable.removeLast());
     }
     Gap old = gap;
@@ -77,7 +77,7 @@ final class TargetRecords {
       var last = (following.isEmpty() ? preceding.getLast() : following.getLast()).record;
       range = new EvictedRange(startOffset, last.offset() + 1, last.leaderEpoch().orElse(-1));
     }
-    gap = new Gap(range, first.createMarker(recordCount), new ArrayList<>());
+    gap = new Gap(range, first.createMarker(range, recordCount), new ArrayList<>());
     changes.added().add(gap.marker());
   }
 
@@ -95,11 +95,9 @@ final class TargetRecords {
     }
     long startOffset = Math.max(range.startOffset(), nextOffset);
     PendingRecord previous = records.isEmpty() ? old.marker() : records.getLast();
-    gap =
-        new Gap(
-            new EvictedRange(startOffset, range.endOffset(), range.maxLeaderEpoch()),
-            previous.createMarker(Math.max(old.marker().recordCount - records.size(), 1)),
-            old.following());
+    var remaining = new EvictedRange(startOffset, range.endOffset(), range.maxLeaderEpoch());
+    int evictedCount = Math.max(old.marker().recordCount - records.size(), 1);
+    gap = new Gap(remaining, previous.createMarker(remaining, evictedCount), old.following());
     changes.added().add(gap.marker());
   }
 }

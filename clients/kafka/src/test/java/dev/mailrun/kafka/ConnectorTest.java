@@ -383,12 +383,16 @@ class ConnectorTest {
   }
 
   private void setMaxDeadLetterBytes(int byteCount) throws Exception {
+    setMaxMessageBytes(deadLetterTopic, byteCount);
+  }
+
+  private void setMaxMessageBytes(String topicName, int byteCount) throws Exception {
     var entry = new ConfigEntry("max.message.bytes", Integer.toString(byteCount));
     broker
         .admin
         .incrementalAlterConfigs(
             Map.of(
-                new ConfigResource(ConfigResource.Type.TOPIC, deadLetterTopic),
+                new ConfigResource(ConfigResource.Type.TOPIC, topicName),
                 List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
         .all()
         .get();
@@ -455,6 +459,7 @@ class ConnectorTest {
 
     var connector = startConnector(WITH_START);
     broker.waitUntilCommitted(topic);
+    waitUntilNoticesAreWritten();
     assertThat(readPayloads("reset")).containsExactly("3");
     assertThat(readDeadLetterHeaders("mailrun-message"))
         .containsExactly(
@@ -477,9 +482,17 @@ class ConnectorTest {
     produce("reset", "5");
     startConnector(WITH_START);
     broker.waitUntilCommitted(topic);
+    waitUntilNoticesAreWritten();
     assertThat(readPayloads("reset")).hasSize(7).endsWith("5");
     assertThat(readDeadLetterHeaders("mailrun-message"))
         .endsWith("The log was truncated below offset 100. Reading continues at offset 0");
+  }
+
+  private void waitUntilNoticesAreWritten() throws Exception {
+    var partition = new TopicPartition(topic, 0);
+    waitUntil(
+        "the commit has no notice",
+        () -> CommitMetadata.parse(broker.readCommit(topic, partition)).resetNotice().isEmpty());
   }
 
   private void setCommittedOffset(long offset) throws Exception {
@@ -655,6 +668,86 @@ class ConnectorTest {
   }
 
   @Test
+  void aRecordOfADeletedTopicDelaysOnlyItsOwnTargetInTheNewTopic() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    client.start("unaffected", "w", null);
+    produce("delayed", "1", "unaffected", "1");
+    var connector = startConnector("--run-id={key} --event-name=scan --wait-timeout=PT1H");
+    waitUntil("both records are read", () -> !readPayloads("unaffected").isEmpty());
+
+    connector.process().sendSignal("STOP");
+    broker.admin.deleteTopics(List.of(topic)).all().get();
+    broker.createTopic(topic, 1, Map.of());
+    produce("delayed", "2", "unaffected", "2");
+    connector.process().sendSignal("CONT");
+    waitUntil("the new topic is read", () -> readPayloads("unaffected").equals(List.of("1", "2")));
+    client.start("delayed", "w", null);
+    waitUntil("both records arrive", () -> readPayloads("delayed").size() == 2);
+    assertThat(readPayloads("delayed")).containsExactly("1", "2");
+  }
+
+  @Test
+  void anUnwrittenResetNoticeStopsNoSendAndPassesToTheNextOwner() throws Exception {
+    broker.createTopic(topic, 1, Map.of());
+    produce("noticed", "1", "noticed", "2");
+    broker
+        .admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    setMaxDeadLetterBytes(100);
+    var connector = startConnector(WITH_START);
+    broker.waitUntilCommitted(topic);
+    assertThat(readPayloads("noticed")).containsExactly("2");
+
+    connector.process().sendSignal("TERM");
+    connector.process().waitForExit();
+    setMaxDeadLetterBytes(1 << 20);
+    connector.process().restart();
+    waitUntil("the notice", () -> !readDeadLetterHeaders("mailrun-message").isEmpty());
+    assertThat(readDeadLetterHeaders("mailrun-message").getFirst())
+        .contains("The offsets 0 to 0 were deleted");
+  }
+
+  @Test
+  void commitsInheritedRefusalsThatExceedOneRecordBatch() throws Exception {
+    int partitionCount = 300;
+    broker.createTopic(topic, partitionCount, Map.of());
+    String identity =
+        broker.admin.describeCluster().clusterId().get()
+            + "/"
+            + broker
+                .admin
+                .describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .get(topic)
+                .topicId();
+    String metadata = new CommitMetadata(identity, "", "", "0" + ",9:1".repeat(900), "").format();
+    for (int index = 0; index < partitionCount; index++) {
+      var offsets = Map.of(new TopicPartition(topic, index), new OffsetAndMetadata(0, metadata));
+      broker.admin.alterConsumerGroupOffsets(topic, offsets).all().get();
+    }
+    // With a lower limit, a request is too large even if the partitions begin at different times.
+    setMaxMessageBytes("__consumer_offsets", 300_000);
+    produce("inheritor", "1");
+
+    var _ = startConnector(WITH_START);
+    waitUntil("the record arrives", () -> !readPayloads("inheritor").isEmpty());
+    waitUntil(
+        "each partition has a lease",
+        () ->
+            broker
+                .admin
+                .listConsumerGroupOffsets(topic)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .values()
+                .stream()
+                .noneMatch(commit -> CommitMetadata.parse(commit).leaseId().isEmpty()));
+  }
+
+  @Test
   @ResourceLock("servers")
   void readsARecreatedTopicWhoseLeaderEpochIsLower() throws Exception {
     broker.createTopic(topic, 1, Map.of());
@@ -674,7 +767,7 @@ class ConnectorTest {
     waitUntil("the notice", () -> readDeadLetterHeaders("mailrun-reason").contains("offset_reset"));
     client.start("epochs-late", "w", null);
     waitUntil("the new topic is read", () -> readPayloads("epochs").equals(List.of("1", "2")));
-    assertThat(readPayloads("epochs-late")).containsExactly("1");
+    waitUntil("the pending record arrives", () -> readPayloads("epochs-late").equals(List.of("1")));
   }
 
   @Test
@@ -710,7 +803,8 @@ class ConnectorTest {
   void sendsNothingAfterTheOffsetOfAnotherMailrunCluster() throws Exception {
     broker.createTopic(topic, 1, Map.of());
     produce("restored", "0", "restored", "1");
-    var commit = new OffsetAndMetadata(1, new CommitMetadata("", "lost-cluster", "", "").format());
+    var commit =
+        new OffsetAndMetadata(1, new CommitMetadata("", "lost-cluster", "", "", "").format());
     var partition = new TopicPartition(topic, 0);
     broker.admin.alterConsumerGroupOffsets(topic, Map.of(partition, commit)).all().get();
     var connector = startConnector(WITH_START);

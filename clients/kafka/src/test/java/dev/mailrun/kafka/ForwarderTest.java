@@ -125,6 +125,7 @@ class ForwarderTest {
             metrics,
             new Health());
     int nextOffset;
+    boolean isReloading;
 
     /** Creates an instance whose lease outlasts the test. */
     Instance() {
@@ -163,7 +164,11 @@ class ForwarderTest {
 
     /** Serves a request of the forwarder after a delay, with a random number of offsets. */
     void reloadRecords(List<String> runIds) {
-      RecordReloader.Request request = forwarder.takeReloadRequest(Long.MAX_VALUE);
+      reloadRecords(runIds, Long.MAX_VALUE);
+    }
+
+    void reloadRecords(List<String> runIds, long maxBytes) {
+      RecordReloader.Request request = forwarder.takeReloadRequest(maxBytes);
       if (request == null) {
         return;
       }
@@ -179,7 +184,13 @@ class ForwarderTest {
         }
       }
       var result = new RecordReloader.Result(records, endOffset);
-      loop.schedule(random.nextLong(300_000_000), () -> forwarder.restoreRecords(request, result));
+      isReloading = true;
+      loop.schedule(
+          random.nextLong(300_000_000),
+          () -> {
+            isReloading = false;
+            forwarder.restoreRecords(request, result);
+          });
     }
 
     int getCompletedOffset() {
@@ -271,6 +282,59 @@ class ForwarderTest {
     assertThat(instance.getCompletedOffset()).isEqualTo(runIds.size());
     assertThat(instance.backlog.getSizeBytes()).isZero();
     assertThat(instance.backlog.getRecordCount()).isZero();
+    mailboxes.values().forEach(mailbox -> assertThat(List.copyOf(mailbox)).isSorted());
+  }
+
+  @RepeatedTest(10)
+  void refusalsWithoutRoomInTheCommitLeaveAFullBufferAndGetOneOutcome(RepetitionInfo repetition) {
+    random = new SplittableRandom(repetition.getCurrentRepetition());
+    int recordCount = 5_000;
+    List<String> runIds =
+        random
+            .doubles(recordCount)
+            .mapToObj(exponent -> "run-" + (int) Math.pow(recordCount, exponent))
+            .toList();
+    // In half of the repetitions, the runs start after the first refusals.
+    long startNanos =
+        loop.getNanoTime()
+            + (repetition.getCurrentRepetition() % 2 == 0 ? 61_000_000_000L : DAYS.toNanos(1));
+    responder =
+        send -> {
+          if (loop.getNanoTime() < startNanos && !send.getRunId().equals("run-2")) {
+            return RESULT_CODE_RUN_NOT_FOUND;
+          }
+          return random.nextInt(4) == 0 ? RESULT_CODE_EVENT_CLOSED : RESULT_CODE_ACCEPTED;
+        };
+    long maxBytes = 800L * PendingRecord.OVERHEAD_BYTES;
+    var instance = new Instance();
+    Backlog backlog = instance.backlog;
+    instance.readRecords(List.of());
+    List<Integer> offsets = new ArrayList<>();
+    for (int step = 0; step < 6_000 && instance.getCompletedOffset() < recordCount; step++) {
+      if (backlog.getSizeBytes() < maxBytes) {
+        instance.readRecords(
+            runIds.subList(instance.nextOffset, Math.min(instance.nextOffset + 50, recordCount)));
+      } else {
+        instance.forwarder.evictRecords(
+            backlog, new RecordReloader.Source(new TopicPartition("t", 0), ""));
+      }
+      if (!instance.isReloading) {
+        instance.reloadRecords(runIds, maxBytes * 9 / 8);
+      }
+      backlog.handleCommit(backlog.createCheckpoint(512));
+      advanceMillis(100);
+      for (PendingRecord deadLetter : deadLetters) {
+        offsets.add((int) deadLetter.record.offset());
+        backlog.completeRecord(deadLetter);
+      }
+      deadLetters.clear();
+      assertThat(backlog.getSizeBytes()).isLessThan(2 * maxBytes);
+    }
+
+    assertThat(instance.getCompletedOffset()).isEqualTo(recordCount);
+    mailboxes.values().forEach(offsets::addAll);
+    assertThat(offsets.stream().sorted().toList())
+        .isEqualTo(IntStream.range(0, recordCount).boxed().toList());
     mailboxes.values().forEach(mailbox -> assertThat(List.copyOf(mailbox)).isSorted());
   }
 

@@ -59,8 +59,8 @@ class PartitionStateTest {
     "'', 50",
     "source/other, 50",
     "cluster/deleted, 10",
-    "mailrun-2;cluster/topic;m;;, 50",
-    "mailrun-2;cluster/deleted;m;;, 10"
+    "mailrun-2;cluster/topic;m;;;, 50",
+    "mailrun-2;cluster/deleted;m;;;, 10"
   })
   void trustsACommittedOffsetUnlessItBelongsToADeletedTopic(String metadata, long expectedOffset) {
     var start =
@@ -128,15 +128,18 @@ class PartitionStateTest {
   }
 
   @Test
-  void commitsNothingBeforeTheNoticeOfAResetAndThenTheFirstPendingRecord() {
-    PendingRecord notice = readRecord(-1, -1);
+  void commitsTheFirstPendingRecordWithTheNoticeOfAResetUntilThatIsWritten() {
+    var notice = new PendingRecord(backlog, new ConsumerRecord<>("t", 0, -1, null, null), null);
+    backlog.addNotice(notice, "message");
     readRecord(10, 0);
     backlog.completeRecord(readRecord(11, 0));
-    assertThat(backlog.findCompletedPosition()).isNull();
+    var position = new OffsetAndMetadata(10, Optional.of(7), "");
+    assertThat(backlog.createCheckpoint(4_096))
+        .isEqualTo(new Backlog.Checkpoint(position, "", List.of(), "message"));
 
     backlog.completeRecord(notice);
-    assertThat(backlog.findCompletedPosition())
-        .isEqualTo(new OffsetAndMetadata(10, Optional.of(7), ""));
+    assertThat(backlog.createCheckpoint(4_096))
+        .isEqualTo(new Backlog.Checkpoint(position, "", List.of(), ""));
   }
 
   @Test
