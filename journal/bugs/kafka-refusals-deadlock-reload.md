@@ -8,8 +8,8 @@
 A full buffer allowed no reload, so the marker stayed. A marker also stayed at its target's last reloaded record, however far the scan had gone.
 
 **Fix:** The reload that the committed offset waits for is always served. A refusal without room behind a marker is withdrawn and evicted, unless a later record
-of its target may be stored, and is sent again when the offset reaches a marker. A marker moves to the end of each scan. Refusals behind the first marker take at most
-half of the commit, because otherwise those before it would get one commit each.
+of its target may be stored, and is sent again when the offset reaches a marker. A marker moves to the end of each scan. Once reloads have begun, refusals behind the first marker take at most
+half of the commit, because otherwise those before it would get one commit each. I first kept that half free at all times, which halved the dead letters behind a waiting target.
 
 Always serving that reload, without the eviction, was not built: each reload would add refusals without a bound. Undoing the eviction would let one blocked target stop all others again.
 

@@ -373,7 +373,7 @@ final class Forwarder {
               List<PendingRecord> records = recordsByRunId.getOrDefault(runId, List.of());
               queues.getLast().all.restoreRecords(records, nextOffset, changes);
             });
-    source.backlog.applyChanges(changes);
+    source.backlog.applyReload(changes);
     queues.forEach(this::resumeQueue);
   }
 

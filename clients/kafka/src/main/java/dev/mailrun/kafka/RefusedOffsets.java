@@ -165,10 +165,13 @@ final class RefusedOffsets {
   /**
    * Gives waiting refusals a range while the text fits in {@code maxLength}, and returns all whose
    * range is not known to be committed. The one at {@code completedOffset} always gets a range,
-   * because only its completion makes room. Ranges behind {@code markerOffset}, that of the first
-   * marker, cannot be merged. So they leave half of the text to the refusals that precede it.
+   * because only its completion makes room.
+   *
+   * @param markerOffset that of the first marker, behind which no ranges merge
+   * @param reservedLength the room that refusals behind that marker leave to those before it
    */
-  List<Refusal> admitRefusals(long completedOffset, long markerOffset, int maxLength) {
+  List<Refusal> admitRefusals(
+      long completedOffset, long markerOffset, int maxLength, int reservedLength) {
     int freeLength = maxLength - RESERVED_LENGTH - format().length();
     deferredOffset = Long.MAX_VALUE;
     for (Iterator<Refusal> refusals = waitingByOffset.values().iterator(); refusals.hasNext(); ) {
@@ -179,7 +182,7 @@ final class RefusedOffsets {
       Map.Entry<Long, Range> previous = rangesByStart.floorEntry(offset);
       long previousEndOffset = previous == null ? 0 : previous.getValue().endOffset();
       freeLength -= formatRange(previousEndOffset, offset, range).length();
-      if (freeLength < (offset > markerOffset ? maxLength / 2 : 0) && offset != completedOffset) {
+      if (freeLength < (offset > markerOffset ? reservedLength : 0) && offset != completedOffset) {
         deferredOffset = Math.max(offset, markerOffset);
         break;
       }
