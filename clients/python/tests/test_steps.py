@@ -14,7 +14,8 @@ from worker_support import TIMEOUT, Runner, await_state, start_script
 
 import mailrun
 from mailrun import Client, EventKey, Step, StepContext, StepOptions, TerminalError, WorkflowContext
-from mailrun._outcomes import format_failure
+from mailrun._outcomes import Message, format_failure
+from mailrun._session import Session
 
 
 @dataclass(frozen=True)
@@ -112,6 +113,37 @@ def test_each_attempt_has_a_copy_of_the_context_variables(
         ]
 
     assert client.await_result(start_run(run_steps), list, timeout=TIMEOUT) == [["eu", 5]] * 5
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(mailrun.RunFailedError, match="exceeded attemptTimeout"),
+    reason="the sidecar counts an attempt as started when it writes the invocation",
+)
+def test_attempt_timeout_excludes_the_time_until_the_host_handles_the_invocation(
+    client: Client, start_run: Runner, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The invocation is delayed, as it is while another step holds the interpreter's lock."""
+    dispatch_message, run_closed = Session.dispatch_message, threading.Event()
+
+    def dispatch_after_delay(session: Session, message: Message) -> None:
+        # The whole delay elapses only if the sidecar waits for the host.
+        run_closed.wait(30)
+        dispatch_message(session, message)
+
+    def delay_steps(session: Session, message: Message) -> None:
+        if message["type"] == "step":
+            threading.Thread(target=dispatch_after_delay, args=(session, message)).start()
+        else:
+            dispatch_message(session, message)
+
+    monkeypatch.setattr(Session, "dispatch_message", delay_steps)
+    options = StepOptions(max_attempts=1, attempt_timeout=1)
+    run_id = start_run(lambda context: context.step("a", int, lambda step: step.attempt, options))
+    try:
+        assert client.await_result(run_id, int, timeout=TIMEOUT) == 1
+    finally:
+        run_closed.set()
 
 
 def test_thread_local_value_ends_with_its_execution(client: Client, start_run: Runner) -> None:
