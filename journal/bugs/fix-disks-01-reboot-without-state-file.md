@@ -2,7 +2,7 @@
 
 Found by the tester of a fix, a model, on the code of 0.5.0. Promise: P7.
 
-Status: fixed
+Status: a cost of the fix of K2; one fix was tried and undone
 
 ## How it showed
 
@@ -12,14 +12,8 @@ A node that could not write to `state-dir` served nothing after a reboot. 0.4.0 
 
 The disk did not record that the process had no file, so it was taken for a moved volume.
 
-## Fix
+## The fix that was undone
 
-`NodeRecord.lacks_state_file` records it. A file that is lost to an I/O error while the process runs still leads to the wait, which is safe.
-
-## Test
-
-`StateFileEvidenceTest.rebootAfterAProcessWithoutAStateFileServes`.
-
-## Cost
-
-None.
+467b332c recorded on the disk that its process had no state file, and then did not wait. Its tester restored a snapshot from such a process
+onto a new machine, which served without 12 acknowledged sends. The disk and the machine look the same in both histories, so the node waits again,
+and `mailrun cluster confirm-disks` ends that.

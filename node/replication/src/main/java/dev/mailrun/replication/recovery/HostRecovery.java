@@ -76,7 +76,6 @@ public final class HostRecovery {
     var ledger = new IncarnationLedger(nodeRecord, replay.getEndPosition(), environment.random());
     var evidence =
         new StateFileEvidence(environment.stateFile(), directory.getOrigin(), nodeRecord, ledger);
-    ledger.verification.setLacksStateFile(!environment.stateFile().isUsable());
     assignTrust(ledger, directory, evidence);
     WriteAheadLog wal =
         replay.openLog(settings, environment.executors().walBackground(), environment.random());

@@ -80,10 +80,7 @@ final class StateFileEvidence {
       return StateFileVerdict.STATE_FILE_VERDICT_CONFIRMS;
     }
     // Releases without recent_position wrote no state file.
-    if (!stateFile.isUsable()
-        || stored == null
-        || !stored.hasRecentPosition()
-        || stored.getLacksStateFile()) {
+    if (!stateFile.isUsable() || stored == null || !stored.hasRecentPosition()) {
       return StateFileVerdict.STATE_FILE_VERDICT_NONE;
     }
     long lastIncarnationId = stored.getIncarnationsList().getLast().getIncarnationId();

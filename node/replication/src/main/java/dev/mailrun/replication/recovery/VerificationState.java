@@ -28,7 +28,6 @@ public final class VerificationState {
   private long storedRecentPosition;
   private @Nullable PendingVerification pending;
   private boolean rolledBack;
-  private boolean lacksStateFile;
   private boolean dirty;
 
   VerificationState(@Nullable NodeRecord stored) {
@@ -136,16 +135,8 @@ public final class VerificationState {
     return dirty;
   }
 
-  /** Call it before the first record of this process. */
-  void setLacksStateFile(boolean lacksStateFile) {
-    this.lacksStateFile = lacksStateFile;
-  }
-
   void writeTo(NodeRecord.Builder record) {
-    record
-        .setRecentPosition(recentPosition)
-        .setRolledBack(rolledBack)
-        .setLacksStateFile(lacksStateFile);
+    record.setRecentPosition(recentPosition).setRolledBack(rolledBack);
     if (pending != null) {
       record.setPendingVerification(pending);
     }

@@ -2,6 +2,7 @@ package dev.mailrun.replication.recovery;
 
 import static dev.mailrun.protocol.DiskState.DISK_STATE_LOST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.replication.TestCluster;
@@ -10,6 +11,7 @@ import dev.mailrun.replication.log.RecordBatch;
 import dev.mailrun.replication.log.Records;
 import dev.mailrun.replication.proto.LogRecord;
 import dev.mailrun.storage.directory.DataDirectory;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.storage.disk.MemoryDisk;
 import dev.mailrun.storage.wal.WalRecovery;
 import java.util.ArrayList;
@@ -167,13 +169,10 @@ class StateFileEvidenceTest {
   }
 
   @Test
-  void rebootAfterAProcessWithoutAStateFileServes() {
-    node.stateDisk.failAfter(0);
-    runProcesses(1);
-    node.stateDisk = new MemoryDisk();
+  void unreadableStateFileEndsTheStart() {
+    node.stateDisk.list("").forEach(name -> node.stateDisk.failReads(name, 0));
 
-    mountVolume(getVolume(), "data");
-    verifyService();
+    assertThatThrownBy(node::start).isInstanceOf(FailedReadException.class);
   }
 
   private TestNode.Backup getVolume() {

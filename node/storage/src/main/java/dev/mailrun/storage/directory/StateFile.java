@@ -3,6 +3,7 @@ package dev.mailrun.storage.directory;
 import com.google.protobuf.ByteString;
 import dev.mailrun.storage.disk.Checksums;
 import dev.mailrun.storage.disk.Disk;
+import dev.mailrun.storage.disk.FailedReadException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -72,12 +73,17 @@ public final class StateFile {
         if (otherName.startsWith(nodePrefix) && !otherName.equals(name)) {
           try (Disk.OpenFile otherFile = disk.open(otherName)) {
             stateFile.readContents(otherFile, disk + "/" + otherName, false, isOnOtherDevice);
+          } catch (FailedReadException e) {
+            throw e;
           } catch (UncheckedIOException e) {
             LOG.warn("Cannot read the state file {}/{}: {}", disk, otherName, e.getMessage());
           }
         }
       }
       return stateFile;
+    } catch (FailedReadException e) {
+      // The file may be the only evidence of a restored disk, so the start ends.
+      throw e;
     } catch (UncheckedIOException e) {
       logFailure(e);
       return createAbsent();

@@ -91,6 +91,7 @@ public final class SendOrder {
   private final SequencedMap<BlockKey, Failure> blocks = new LinkedHashMap<>();
   private final SequencedMap<SendKey, Failure> threadBlocksBySend = new LinkedHashMap<>();
   private final SequencedSet<RefusedSend> refusedSends = new LinkedHashSet<>();
+  private final SequencedMap<SendKey, Long> firstCallNumbers = new LinkedHashMap<>();
   private long lastCallNumber;
 
   /** Confined to the loop. A failure stays, also without its block, until its sends are started. */
@@ -111,6 +112,12 @@ public final class SendOrder {
     if (repeated != null) {
       blocks.remove(new BlockKey(ticket.runId, repeated.ticket().threadId), repeated);
     }
+    Failure threadBlock = blocks.get(keys.getLast());
+    if (threadBlock != null
+        && getFirstCallNumber(ticket) < getFirstCallNumber(threadBlock.ticket())) {
+      // The caller has moved to this thread, and has yet to reach the send that blocks it.
+      keys = List.of(keys.getFirst());
+    }
     for (BlockKey key : keys) {
       Failure block = blocks.get(key);
       if (block != null && !endsBlock(ticket, block.ticket(), nowNanos)) {
@@ -121,6 +128,19 @@ public final class SendOrder {
     }
     keys.forEach(blocks::remove);
     return ticket;
+  }
+
+  /**
+   * Returns the number of the first call of this send that has failed, or else that of this call.
+   */
+  private long getFirstCallNumber(Ticket ticket) {
+    return firstCallNumbers.getOrDefault(
+        new SendKey(ticket.runId, ticket.referenceId), ticket.callNumber);
+  }
+
+  private void recordFirstCall(Ticket ticket) {
+    firstCallNumbers.putIfAbsent(new SendKey(ticket.runId, ticket.referenceId), ticket.callNumber);
+    limitSize(firstCallNumbers.sequencedKeySet());
   }
 
   private static List<BlockKey> listBlockKeys(Ticket ticket) {
@@ -173,6 +193,7 @@ public final class SendOrder {
   }
 
   private synchronized Failure blockRun(Ticket ticket, CommandResult result) {
+    recordFirstCall(ticket);
     Failure failure = createFailure(ticket, result);
     listBlockKeys(ticket).forEach(key -> addBlock(key, failure));
     return failure;
@@ -198,6 +219,7 @@ public final class SendOrder {
   }
 
   private synchronized void recordRefusalBehind(Ticket ticket, CommandResult refusal) {
+    recordFirstCall(ticket);
     boolean isBlocked = false;
     for (BlockKey key : listBlockKeys(ticket)) {
       Failure block = blocks.get(key);

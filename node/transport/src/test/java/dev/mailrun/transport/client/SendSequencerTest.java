@@ -307,6 +307,21 @@ class SendSequencerTest {
     assertThat(acceptedIndexes).containsExactly(0, 1);
   }
 
+  @Test
+  void blockOfAThreadAdmitsTheRepetitionsOfEarlierSends() throws Exception {
+    resultByIndex = index -> RESULT_CODE_DISK_FULL;
+    submitOnAnotherThread(0);
+    submitOnAnotherThread(1);
+    submitSends("run", 2, 3);
+    cluster.advanceMillis(200);
+    resultByIndex = index -> RESULT_CODE_ACCEPTED;
+
+    submitSends("run", 0, 3);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes).containsExactly(0, 1, 2);
+  }
+
   private void submitOnAnotherThread(int index) throws InterruptedException {
     Thread.ofPlatform().start(() -> submitSends("run", index, index + 1)).join();
     cluster.advanceMillis(200);
