@@ -2,9 +2,11 @@ package dev.mailrun.sdk.internal.worker;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
+import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Step;
@@ -191,6 +193,102 @@ final class ResetVersionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      reason = "Only the first operation after a tentative marker is compared",
+      messagePattern = "the attempts after the reset.*but found.*charge-1")
+  void stepOfAnotherChangeKeepsTheRunOnTheOldBranch() {
+    harness.run((context, unused) -> context.step("charge-0", String.class, step -> charge(0)));
+    isOutage = false;
+    harness.deploy(
+        (context, unused) -> {
+          int version = context.getVersion("charge", 1);
+          if (context.getVersion("api", 1) == 1) {
+            context.step("screen", step -> {});
+          }
+          return context.step("charge-" + version, String.class, step -> charge(version));
+        });
+
+    assertThat(harness.reset(chooseVersion(1)).getCode()).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(attempts).as("the attempts after the reset").doesNotContain("charge-1");
+    if (!isParkedWithUnknownVersion()) {
+      assertThat(attempts).containsExactly("charge-0", "charge-0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "All sends have the same operation hash",
+      messagePattern = "the version of the unreached change.*but was: \"0\"")
+  void unreachedChangeBeforeAnotherSendHasItsLatestVersion() {
+    Workflow<Integer, Integer> sender =
+        (context, unused) -> {
+          try {
+            context.step("charge", String.class, step -> charge(0));
+          } catch (StepFailedException e) {
+            context.send("operators", EventKey.of("alert", String.class), "failed");
+            throw e;
+          }
+          int version = context.getVersion("later", 1);
+          context.send("warehouse", PAYMENT, "paid");
+          return version;
+        };
+    harness.deployAll(
+        WorkflowDefinition.of(WorkerHarness.WORKFLOW, Integer.class, sender),
+        WorkflowDefinition.of(
+            "receiver", Integer.class, (context, unused) -> context.waitFor(PAYMENT).payload()));
+    harness.submitStart("receiver", "operators", null);
+    harness.submitStart("receiver", "warehouse", null);
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.waitUntilIdle();
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder().setForce(true));
+
+    if (!isParkedWithUnknownVersion()) {
+      assertThat(harness.getResultJson()).as("the version of the unreached change").isEqualTo("1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "A truncated commit keeps all of its label changes and loses its status value",
+      messagePattern = "the labels and the status value.*but was.*skipped")
+  void rejectedVersionLeavesNoLabelAndKeepsTheStatusValue() {
+    harness.run(
+        (context, unused) -> {
+          try {
+            context.step("charge", String.class, step -> charge(0));
+          } catch (StepFailedException e) {
+            context.step("notify", step -> {});
+            throw e;
+          }
+          context.setStatusValue("charged");
+          context.setLabel("stage", "charged");
+          var unusedTime = context.currentTime();
+          int version = context.getVersion("later", 1);
+          if (version == 0) {
+            context.setLabel("screening", "skipped");
+          }
+          context.step("ship", step -> {});
+          return version;
+        });
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder().setForce(true));
+
+    if (!isParkedWithUnknownVersion()) {
+      assertThat(harness.getResultJson()).isEqualTo("1");
+      RunDescription run = harness.describe();
+      assertThat(
+              tuple(
+                  List.copyOf(run.getLabelsList()), run.getCustomStatus().getData().toStringUtf8()))
+          .as("the labels and the status value")
+          .isEqualTo(tuple(List.of("stage:charged"), "\"charged\""));
+    }
+  }
+
+  @Test
   void changeAfterARemovedStepHasItsLatestVersion() {
     harness.run((context, unused) -> context.step("validate", String.class, step -> charge(0)));
     harness.deploy((context, unused) -> context.getVersion("later", 1));
@@ -235,6 +333,12 @@ final class ResetVersionTest {
     harness.reset(ResetRun.newBuilder());
 
     assertThat(attempts).containsExactly("charge-0", "charge-0", "charge-0");
+  }
+
+  private boolean isParkedWithUnknownVersion() {
+    RunDescription run = harness.describe();
+    return run.getStatus() == RunStatus.RUN_STATUS_PARKED
+        && run.getFailure().getType().equals("VersionUnknown");
   }
 
   private Workflow<Integer, Integer> createFallbackHandler(int latestVersion) {
