@@ -17,7 +17,8 @@ generated plausible commands.
 ## Results
 
 The first run failed in all 24 seeds: a lookup with an empty reference ID threw in `EventList`. Only a node may send that query, and none does.
-After that fix, 174 seeds passed.
+After that fix, 174 seeds passed. New fields later shifted its mutations, and seed 6 found [another bug](bugs/resend-starts-reserved-id.md).
+A run of 600 further seeds did not finish within 400 s on four busy cores, and has no result.
 
-Commands that only a node may send are not mutated, since their fields state facts about other runs. A prefetch now ignores every
-`RuntimeException`, because it runs handlers on a record and a store of different ages; a real error recurs on the engine's thread.
+Commands that only a node may send are not mutated, since their fields state facts about other runs. A prefetch then ignored every
+`RuntimeException`, which [hid the failures of the store](bugs/storage-prefetch-hides-store-failures.md).

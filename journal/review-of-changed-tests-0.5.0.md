@@ -74,4 +74,5 @@ Tests that are new in 0.5.0 were read only in part, where a later commit changed
 
 All four weaker changes were repaired as the reviewer proposed. `reboots` calls the operator only if every node and the workers have rebooted, and passed 150 seeds.
 `verifyKeys` waits for a pending move, and checks all holders again. `DiskVerificationTest` has a case with the former limit of 3 s, and `VersionSwitchTest` covers the switch from 4 to 5.
-Changes that followed the review, which fix the finds of the testers of fixes, have not been reviewed.
+Of the later changes, a model that had not written them read those of `ConnectorTest`, `PartitionStateTest`, `StepPacerTest` and `WriteAheadLogTest`. Each follows a deleted mechanism or
+replaces the assertion of a bug. The other later changes have not been reviewed.
