@@ -21,21 +21,29 @@ import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a record as Jackson does, in three quarters of the time. A plain loop's replay spends most
- * of its time here (journal/long-run-cost.md).
+ * Reads a record as Jackson does, but faster. A plain loop's replay spends most of its time here
+ * (journal/long-run-cost.md).
  *
  * <p>It expects the fields in the order of the components, which saves looking up their names. And
  * it detects a repeated component itself, which saves the parser a set of names for each object.
+ * The arguments of a complete record go to its constructor without Jackson's buffer.
  */
 final class RecordDeserializer extends BeanDeserializer {
   private static final long serialVersionUID = 1;
+
+  /** The argument for a component that the JSON lacks so far. */
+  private static final Object ABSENT = new Object();
 
   /** Empty if the record uses a feature of Jackson that only the superclass implements. */
   private SettableBeanProperty[] components = {};
 
   private SerializedString[] names = {};
+
+  /** Whether the constructor takes exactly the {@link #components}, as they were read. */
+  private boolean takesArgumentsUnchanged;
 
   static final class Modifier extends BeanDeserializerModifier {
     private static final long serialVersionUID = 1;
@@ -79,6 +87,12 @@ final class RecordDeserializer extends BeanDeserializer {
         Arrays.stream(ordered)
             .map(component -> new SerializedString(component.getName()))
             .toArray(SerializedString[]::new);
+    takesArgumentsUnchanged =
+        _valueInstantiator instanceof RequiredFields.CheckingInstantiator
+            && _valueInstantiator.getFromObjectArguments(context.getConfig()).length
+                == ordered.length
+            && Arrays.stream(ordered)
+                .allMatch(component -> component.getInjectableValueId() == null);
     components = ordered;
   }
 
@@ -96,7 +110,8 @@ final class RecordDeserializer extends BeanDeserializer {
         || !(parser.getParsingContext() instanceof JsonReadContext object)) {
       return super.deserialize(parser, context);
     }
-    PropertyValueBuffer arguments = _propertyBasedCreator.startBuilding(parser, context, null);
+    var arguments = new Object[components.length];
+    Arrays.fill(arguments, ABSENT);
     DupDetector detector = object.getDupDetector();
     TokenBuffer unknownFields = null;
     int expectedIndex = 0;
@@ -106,7 +121,7 @@ final class RecordDeserializer extends BeanDeserializer {
       // A nested value derives its detector from this one.
       object.withDupDetector(detector);
       if (!parser.hasToken(JsonToken.FIELD_NAME)) {
-        Object record = createRecord(context, arguments);
+        Object record = createRecord(parser, context, arguments);
         return unknownFields == null
             ? record
             : handleUnknownProperties(context, record, unknownFields);
@@ -115,13 +130,15 @@ final class RecordDeserializer extends BeanDeserializer {
       SettableBeanProperty component =
           isExpected ? components[expectedIndex] : _propertyBasedCreator.findCreatorProperty(name);
       if (detector != null
-          && (component == null ? detector.isDup(name) : arguments.hasParameter(component))) {
+          && (component == null
+              ? detector.isDup(name)
+              : isPresent(arguments[component.getCreatorIndex()]))) {
         throw new JsonParseException(parser, "Duplicate field '" + name + "'");
       }
       parser.nextToken();
       if (component != null) {
-        arguments.assignParameter(
-            component, _deserializeWithErrorWrapping(parser, context, component));
+        arguments[component.getCreatorIndex()] =
+            _deserializeWithErrorWrapping(parser, context, component);
         expectedIndex = Math.min(component.getCreatorIndex() + 1, components.length - 1);
       } else if (isErrorIfUnknown(name, context)) {
         // A missing field is reported first.
@@ -140,10 +157,35 @@ final class RecordDeserializer extends BeanDeserializer {
         && !IgnorePropertiesUtil.shouldIgnore(name, _ignorableProps, _includableProps);
   }
 
-  private Object createRecord(DeserializationContext context, PropertyValueBuffer arguments)
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isPresent(@Nullable Object argument) {
+    return argument != ABSENT;
+  }
+
+  private static boolean isComplete(Object[] arguments) {
+    for (Object argument : arguments) {
+      if (!isPresent(argument)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Object createRecord(JsonParser parser, DeserializationContext context, Object[] arguments)
       throws IOException {
     try {
-      return _propertyBasedCreator.build(context, arguments);
+      if (takesArgumentsUnchanged
+          && isComplete(arguments)
+          && !context.isEnabled(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)) {
+        return _valueInstantiator.createFromObjectWith(context, arguments);
+      }
+      PropertyValueBuffer buffer = _propertyBasedCreator.startBuilding(parser, context, null);
+      for (int index = 0; index < arguments.length; index++) {
+        if (isPresent(arguments[index])) {
+          buffer.assignParameter(components[index], arguments[index]);
+        }
+      }
+      return _propertyBasedCreator.build(context, buffer);
     } catch (IOException | RuntimeException e) {
       return wrapInstantiationProblem(e, context);
     }

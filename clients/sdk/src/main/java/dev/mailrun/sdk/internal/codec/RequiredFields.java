@@ -326,7 +326,7 @@ final class RequiredFields extends BeanDeserializerModifier {
   }
 
   /** Checks the parameters of a record's constructor or of another creator. */
-  private static final class CheckingInstantiator extends ValueInstantiator.Delegating {
+  static final class CheckingInstantiator extends ValueInstantiator.Delegating {
     private static final long serialVersionUID = 1;
 
     private final transient Set<Integer> requiredIndexes;
