@@ -25,6 +25,16 @@ final class ExpandedHistoryPage extends AbstractList<HistoryEntry> {
     }
   }
 
+  /** Keeps the decoded block of {@code prefix}, with whose elements {@code elements} begins. */
+  ExpandedHistoryPage(List<HistoryEntry> elements, ExpandedHistoryPage prefix) {
+    this(elements);
+    this.lastBlock = prefix.lastBlock;
+  }
+
+  List<HistoryEntry> getElements() {
+    return elements;
+  }
+
   @Override
   public int size() {
     return firstIndexes[elements.size()];

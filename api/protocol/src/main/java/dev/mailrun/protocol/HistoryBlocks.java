@@ -3,6 +3,7 @@ package dev.mailrun.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Encodes and decodes {@link HistoryBlock}s, and measures the pages that contain them. */
@@ -91,6 +92,20 @@ public final class HistoryBlocks {
     return page;
   }
 
+  /** Joins two results of {@link #expand} without decoding a block. */
+  public static List<HistoryEntry> concatenatePages(
+      List<HistoryEntry> first, List<HistoryEntry> second) {
+    List<HistoryEntry> elements = new ArrayList<>(getElements(first));
+    elements.addAll(getElements(second));
+    return first instanceof ExpandedHistoryPage prefix
+        ? new ExpandedHistoryPage(elements, prefix)
+        : expand(elements);
+  }
+
+  private static List<HistoryEntry> getElements(List<HistoryEntry> page) {
+    return page instanceof ExpandedHistoryPage expanded ? expanded.getElements() : page;
+  }
+
   /** Replaces the blocks of {@code task} by their entries. */
   public static Task.Builder expandTask(Task.Builder task) {
     List<HistoryEntry> entries = List.copyOf(expand(task.getHistoryList()));
@@ -105,6 +120,16 @@ public final class HistoryBlocks {
       if (block.hasLz4Content()) {
         sizeBytes += Math.max(block.getContentBytes() - block.getLz4Content().size(), 0);
       }
+    }
+    return sizeBytes;
+  }
+
+  /** Returns the size of the entries of a result of {@link #expand}, without decoding a block. */
+  public static long computeExpandedSize(List<HistoryEntry> page) {
+    long sizeBytes = 0;
+    for (HistoryEntry element : getElements(page)) {
+      sizeBytes +=
+          element.hasBlock() ? element.getBlock().getContentBytes() : element.getSerializedSize();
     }
     return sizeBytes;
   }

@@ -331,6 +331,11 @@ public final class PartitionEngine {
         .setStateMachineVersion(state.getContext().policy().getStateMachineVersion());
   }
 
+  public boolean hasUnreadEvents(RunHandle handle) {
+    Run run = handle.getRun();
+    return run != null && run.record.getUnreadCount() > 0;
+  }
+
   /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */
   public @Nullable ItemPrefetch createTaskPrefetch(
       RunHandle handle, int cachedGeneration, int cachedPosition) {

@@ -42,7 +42,10 @@ final class TaskHandler {
   /** The size of all that the handler has received or returned, and may still refer to. */
   private long seenBytes;
 
-  /** Kept entries from position 0, for the next replay. It may end before the history. */
+  /**
+   * Kept entries from position 0, for the next replay. It may end before the history. Its blocks
+   * stay encoded, so that the loop decodes none.
+   */
   private List<HistoryEntry> historyPrefix;
 
   private @Nullable HandlerExecution execution;
@@ -93,7 +96,7 @@ final class TaskHandler {
 
   /** Is constant while the handler executes, whose thread may call it. */
   boolean expectsResumption() {
-    return isAdmittedToCache || hasCommittedEntries();
+    return isAdmittedToCache || task.getHasUnreadEvents() || hasCommittedEntries();
   }
 
   boolean hasCommittedEntries() {
@@ -230,17 +233,12 @@ final class TaskHandler {
 
   void addCommittedEntries(int firstPosition, List<HistoryEntry> consecutiveEntries) {
     List<HistoryEntry> entries = skippedRanges.selectKept(firstPosition, consecutiveEntries);
-    for (HistoryEntry entry : entries) {
-      seenBytes += entry.getSerializedSize();
-    }
+    seenBytes += HistoryBlocks.computeExpandedSize(entries);
     if (isBlocked) {
       int offset = Math.min(countEntriesBeforeResume(firstPosition), entries.size());
       resumeEntries = entries.subList(offset, entries.size());
     } else if (skippedRanges.countKeptBefore(firstPosition) == historyPrefix.size()) {
-      List<HistoryEntry> extended = new ArrayList<>(historyPrefix.size() + entries.size());
-      extended.addAll(historyPrefix);
-      extended.addAll(entries);
-      historyPrefix = extended;
+      historyPrefix = HistoryBlocks.concatenatePages(historyPrefix, entries);
     }
   }
 

@@ -72,6 +72,20 @@ final class CachedHandlerTest {
     assertThat(executionCount.get()).isGreaterThan(countAtWaits);
   }
 
+  @Test
+  void uncachedHandlerIsReplayedOnceForAllUnreadEvents() {
+    harness.setLimits(8, 1 << 20, 0);
+    harness.run(createHandler(0));
+    int countAtWait = executionCount.get();
+
+    harness.submitSend(WorkerHarness.RUN_ID, PAYMENT, "first");
+    harness.submitSend(WorkerHarness.RUN_ID, PAYMENT, "second");
+    harness.waitUntilIdle();
+
+    assertThat(harness.getResultJson()).isEqualTo("\"first second\"");
+    assertThat(executionCount).hasValue(countAtWait + 1);
+  }
+
   private Workflow<Integer, String> createHandler(int labelCount) {
     return (context, unused) -> {
       executionCount.incrementAndGet();

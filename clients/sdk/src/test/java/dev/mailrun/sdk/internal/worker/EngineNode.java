@@ -198,6 +198,7 @@ final class EngineNode implements Network, KeyValueReader {
     link.runIdsByToken.put(token, run.getRunId());
     return task.setToken(token)
         .setStateMachineVersion(stateMachineVersion)
+        .setHasUnreadEvents(engine.hasUnreadEvents(run))
         .setClusterTime(taskClusterTime)
         .setRecoveryId(recoveryId)
         .setWorkerLossCount(suspectRunIds.contains(run.getRunId()) ? 10 : 0)
