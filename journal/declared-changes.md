@@ -37,20 +37,41 @@ A class that only another workflow's handler refers to, and that this workflow r
 ## Resets
 
 A [reset](bugs/trial-09-reset-executes-both-branches.md) discards the evidence of a branch. Treating it as a lost task covers only the reset position, and not a call after a discarded wait.
-Positions are no measure either, since a step may need fewer attempts the second time. So the run stores how many outcomes were discarded up to its last effect, and the versions of the discarded markers.
+Positions are no measure either, since a step may need fewer attempts the second time. So the run first stored how many outcomes were discarded up to its last effect, and the versions of the discarded markers.
 
-That count alone gave version 0 to [changes that the run had never reached](bugs/versions-01-reset-skips-unreached-change.md). The options, of which only the last was built:
+That count alone gave version 0 to [changes that the run had never reached](bugs/versions-01-reset-skips-unreached-change.md). The options at that time, of which only the last was built:
 
 | Option | Counterexample |
 |---|---|
 | Exempt the changes that the failed build declared | A disabled call is declared too, and its old branch was executed |
 | Exempt the changes that the partition has seen it call | A build whose first step always fails never makes the call |
 | Park whenever the call is declared and unseen | Sound, but a plain reset after a rollback would park |
-| Try version 0, and keep it only if it leads to a discarded operation | Chosen |
+| Try version 0, and keep it only if it leads to a discarded operation | Built in 2a8533a3, and removed |
 
-Version 0 is the code without the call, so it must lead where the discarded attempts went if they passed that point. A marker is committed before any
-step, so the state machine can still drop it. Operations are compared by kind and name. If an unreached call is directly followed by an operation
-that the run also executed on its failure path, it still gets version 0. So it does if a discarded step left no entry, and so no name.
+That trial took a mismatch as proof that the change was unreached, and any discarded operation as proof that it was passed. A tester broke
+[both](bugs/fix-versions-tentative-02-reset-executes-both-branches.md) [halves](bugs/fix-versions-tentative-03-other-operation-confirms-version-zero.md), and
+the [truncation of the commit](bugs/fix-versions-tentative-04-rejected-version-leaves-label.md). The count of outcomes was a guess too: one new step before the call ended it.
+
+No rule can decide all cases. In these two, the failed build declared the call and never made it, the run discards one step, and version 0 leads to another step:
+
+| Failed build | Next build | Right version |
+|---|---|---|
+| `charge`, with the call disabled | The call, a reminder that has become due, and `charge` or `charge-v2` | 0 |
+| `validate`, which always fails, and then the call | The call, and `ship` | The latest |
+
+So a declaration decides nothing, and the run parks unless one of three facts is recorded:
+
+1. It has repeated every discarded operation, so none can be in a branch that lies ahead. The run keeps their hashes.
+2. Every other build that was present when they were recorded has been seen to make the call, and so would have left a marker. The ledger
+   keeps the last 64 departures for that. Stamping each run with its build would be more exact, but costs bytes in every record.
+3. The call is at the reset position, and the discarded step follows it directly under version 0. That is the replay of an unmarked call,
+   with the same evidence as if the run were still in that step's backoff. The worker checks it before it commits anything, and a mismatch only parks.
+
+Replaying all discarded entries under the new code would decide more cases, such as a reset to before a wait. It needs a second execution of
+the handler, also in a sidecar's host, and was not built.
+
+The price is parking. A run whose discarded step never recurs, as after a chosen version or with a step of its failure path, parks at each change
+that the failed build was not seen to call, until it continues as new. That includes the second row above, which 0.4.0 completes.
 
 An operator's choice has a time, and [overrides only earlier evidence](bugs/versions-04-chosen-version-executes-both-branches.md). Routing the run only to builds that
 declare the change was rejected, since a disabled call is declared as well.

@@ -2,12 +2,10 @@
 
 **Found by:** The tester of a fix, a model, after 2a8533a3.
 
-**Status:** open.
-
 **How it showed:** After a reset, a run recorded version 1. It completed with a label that only version 0 sets, and without the status value that it had set before the `getVersion` call.
 
 **Cause:** `TentativeVersions.truncateCommit` keeps all label changes if the first precedes the marker. It always clears the status value, which the next task replays and does not set again.
 
-**Test:** `ResetVersionTest.rejectedVersionLeavesNoLabelAndKeepsTheStatusValue`, marked `@ExpectedToFail`.
+**Test:** `ResetVersionTest.unreachedChangeLeavesNoLabelOfVersion0AndKeepsTheStatusValue`.
 
-**Left to try:** Park with `VersionUnknown` instead of trying version 0, or record which changes the builds of the discarded entries had.
+**Fix:** `TentativeVersions` is deleted; [declared-changes.md](../declared-changes.md#resets) has the design and its cost. No commit is truncated any more. A run that parks has committed nothing of version 0 (`unknownVersionLeavesNothingOfVersion0`).

@@ -1,5 +1,13 @@
 package dev.mailrun.protocol;
 
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
 /** The rules for new version markers that workers apply and leaders check. */
 public final class VersionRules {
   /** The first state machine and worker protocol version with {@link VersionConstraints}. */
@@ -7,6 +15,15 @@ public final class VersionRules {
 
   /** The result of {@link #findRequiredVersion} if the constraints leave the version open. */
   public static final int UNCONSTRAINED = -1;
+
+  /** The result of {@link #findRequiredVersion} if discarded work may be in the old branch. */
+  public static final int UNKNOWN = -2;
+
+  /** The type of the failure with which a run parks instead of guessing a version. */
+  public static final String UNKNOWN_FAILURE_TYPE = "VersionUnknown";
+
+  /** Stands for discarded operations that are not identified, and so never count as repeated. */
+  public static final int UNIDENTIFIED_OPERATION_HASH = 0;
 
   /** Every checkpoint stores a declaration. A larger one becomes {@link #ALL_CHANGES}. */
   public static final int MAX_DECLARATION_BYTES = 2 << 10;
@@ -28,47 +45,102 @@ public final class VersionRules {
         : merged;
   }
 
-  /**
-   * Returns the number of outcomes that {@code entry} gives the handler. Markers, retried attempts
-   * and backoffs give none, so the sum does not depend on how often a step fails.
-   */
-  public static int countOutcomes(HistoryEntry entry) {
-    return entry.hasMarker()
-            || entry.getStep().getWillRetry()
-            || !entry.getWait().getRetriedStep().isEmpty()
-        ? 0
-        : 1 + entry.getStartChild().getFollowingCount();
+  /** Returns whether {@code entry} is a send, a start of children, or an attempt of a step. */
+  public static boolean isOperation(HistoryEntry entry) {
+    return entry.hasStep()
+        || entry.hasStartChild()
+        || entry.hasSendEvent()
+        || entry.getMarker().getKind() == MARKER_KIND_STEP_START;
+  }
+
+  /** Returns whether {@code entry} is the last entry of an {@linkplain #isOperation operation}. */
+  public static boolean endsOperation(HistoryEntry entry) {
+    return isOperation(entry) && !entry.hasMarker() && !entry.getStep().getWillRetry();
+  }
+
+  /** Returns the name of the step that {@code entry} attempts or announces, or an empty text. */
+  public static String getStepName(HistoryEntry entry) {
+    return entry.getMarker().getKind() == MARKER_KIND_STEP_START
+        ? entry.getMarker().getName()
+        : entry.getStep().getName();
+  }
+
+  /** Identifies the {@linkplain #isOperation operation} of {@code entry} by its names. */
+  public static int hashOperation(HistoryEntry entry) {
+    SendEventEntry send = entry.getSendEvent();
+    if (entry.hasSendEvent()) {
+      // With a key, the run ID is part of the outcome.
+      return send.getKey().isEmpty()
+          ? hashNames("send", send.getRunId(), send.getName())
+          : hashNames("key", send.getKey(), send.getName());
+    }
+    return entry.hasStartChild()
+        ? hashNames("child", entry.getStartChild().getRunId())
+        : hashNames("step", getStepName(entry));
+  }
+
+  /** Never returns {@link #UNIDENTIFIED_OPERATION_HASH}. */
+  private static int hashNames(String... names) {
+    var checksum = new CRC32C();
+    checksum.update(String.join("\n", names).getBytes(UTF_8));
+    return (int) checksum.getValue() | 1;
+  }
+
+  /** Returns the constraints of a history to which {@code entry} is appended. */
+  public static VersionConstraints passEntry(VersionConstraints constraints, HistoryEntry entry) {
+    if (constraints.getSerializedSize() == 0) {
+      return constraints;
+    }
+    VersionConstraints.Builder next = constraints.toBuilder();
+    MarkerEntry marker = entry.getMarker();
+    if (marker.getKind() == MARKER_KIND_VERSION) {
+      next.removeVersions(marker.getName()).removeChosenAt(marker.getName());
+    } else if (!entry.hasMarker()) {
+      next.clearStepStarted().clearContestedChangeIds();
+    }
+    if (marker.getKind() != MARKER_KIND_VERSION
+        || (marker.getValue() != 0 && !marker.getRetired())) {
+      next.clearNextStepName();
+    }
+    if (endsOperation(entry)) {
+      List<Integer> hashes = new ArrayList<>(constraints.getDiscardedOperationHashesList());
+      hashes.remove(Integer.valueOf(hashOperation(entry)));
+      for (StartChildEntry child : entry.getStartChild().getFollowingList()) {
+        hashes.remove(Integer.valueOf(hashNames("child", child.getRunId())));
+      }
+      next.clearDiscardedOperationHashes().addAllDiscardedOperationHashes(hashes);
+      if (hashes.isEmpty()) {
+        next.clearDiscardedRange();
+      }
+    }
+    return next.build();
   }
 
   /**
-   * Returns the version that a new marker of {@code changeId} must have, or {@link #UNCONSTRAINED}.
+   * Returns the version that a new marker of {@code changeId} must have, {@link #UNCONSTRAINED} or
+   * {@link #UNKNOWN}. A build that makes the call commits its marker before either branch. So if
+   * only such builds have discarded work, and no marker was discarded, the change was not reached.
    *
-   * @param outcomeCount the outcomes between the end of the constrained history and the marker
-   * @param followsOnlyMarkers whether no other entry lies between them
+   * @param constraints those of a task, after all entries that precede the marker
    */
-  public static int findRequiredVersion(
-      VersionConstraints constraints,
-      String changeId,
-      int outcomeCount,
-      boolean followsOnlyMarkers) {
-    if (followsOnlyMarkers
-        && (constraints.getStepStarted()
-            || constraints.getContestedChangeIdsList().contains(changeId))) {
+  public static int findRequiredVersion(VersionConstraints constraints, String changeId) {
+    if (constraints.getStepStarted()
+        || constraints.getContestedChangeIdsList().contains(changeId)) {
       return 0;
     }
-    return constraints.getVersionsOrDefault(
-        changeId, isTentative(constraints, changeId, outcomeCount) ? 0 : UNCONSTRAINED);
+    boolean isKnown =
+        constraints.getDiscardedOperationHashesCount() == 0
+            || constraints.getIsSameBuild()
+            || constraints.getCalledChangeIdsList().contains(changeId);
+    return constraints.getVersionsOrDefault(changeId, isKnown ? UNCONSTRAINED : UNKNOWN);
   }
 
-  /**
-   * Returns whether the discarded entries may have passed {@code changeId} without a marker. The
-   * worker then selects version 0, and the state machine checks which operation that leads to.
-   */
-  public static boolean isTentative(
-      VersionConstraints constraints, String changeId, int outcomeCount) {
-    return outcomeCount < constraints.getDiscardedOutcomeCount()
-        && !constraints.containsVersions(changeId)
-        && !constraints.getUnreachedChangeId().equals(changeId);
+  /** Returns the message with which a run parks if the version of a change is {@link #UNKNOWN}. */
+  public static String describeUnknownVersion(String changeId) {
+    return ("A reset or resume has discarded work that may be in the old branch of change \"%s\"."
+            + " Read it with 'mailrun history --reset N', and run 'mailrun resume --choose-version"
+            + " %s:VERSION' with 0 if it is, and otherwise with the latest version")
+        .formatted(changeId, changeId);
   }
 
   /** Returns whether none of {@code builds} can have begun the old branch without a record. */

@@ -15,8 +15,10 @@ import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ final class LocalWorker {
   private final LocalPartition partition;
   private HandlerEnvironment environment;
   private final Map<String, WorkflowDefinition<?>> workflows = new HashMap<>();
+  private final Set<String> replacedWorkflows = new HashSet<>();
   private final Map<String, Integer> executionCounts = new HashMap<>();
   private boolean paused;
   private boolean allowsTaskFailures;
@@ -39,7 +42,9 @@ final class LocalWorker {
   }
 
   void register(WorkflowDefinition<?> workflow) {
-    workflows.put(workflow.name(), workflow);
+    if (workflows.put(workflow.name(), workflow) != null) {
+      replacedWorkflows.add(workflow.name());
+    }
   }
 
   void addInterceptor(WorkerInterceptor interceptor) {
@@ -73,8 +78,18 @@ final class LocalWorker {
     executionCounts.clear();
   }
 
+  /** Adds what a leader knows of the code that has executed the work that a reset discarded. */
+  private Task addBuilds(Task task) {
+    Task.Builder described = task.toBuilder();
+    if (task.hasVersionConstraints() && !replacedWorkflows.contains(task.getWorkflow())) {
+      described.getVersionConstraintsBuilder().setIsSameBuild(true);
+    }
+    return described.build();
+  }
+
   /** Runs the handler until the run suspends, closes, continues as new or fails its task. */
-  void executeTask(Task task) {
+  void executeTask(Task storedTask) {
+    Task task = addBuilds(storedTask);
     String runId = task.getRunId();
     WorkflowDefinition<?> workflow = requireNonNull(workflows.get(task.getWorkflow()));
     KeptHistory history = readKeptHistory(task);

@@ -102,7 +102,7 @@ final class VersionChoiceScenario {
     deploy("successor", THE_CHANGE, true);
     for (String runId : RUN_IDS) {
       if (lost == LostBuild.WITH_LATE_DECLARATION) {
-        resumeIfUnknown(runId);
+        resumeIfUnknown(runId, 0);
       }
       waitForStatus(runId, RunStatus.RUN_STATUS_COMPLETED);
       Set<Integer> branches = branchesByRunId.getOrDefault(runId, Set.of());
@@ -113,13 +113,13 @@ final class VersionChoiceScenario {
     }
   }
 
-  private void resumeIfUnknown(String runId) {
+  private void resumeIfUnknown(String runId, int version) {
     simulation.cluster.waitUntil(
         runId + " closes or parks",
         () -> operator.describeRun(runId).getStatus() != RunStatus.RUN_STATUS_RUNNING,
         Operator.TIMEOUT);
     if (operator.describeRun(runId).getFailure().getType().equals("VersionUnknown")) {
-      var resume = ResumeRun.newBuilder().setChosenVersion(createChoice(0));
+      var resume = ResumeRun.newBuilder().setChosenVersion(createChoice(version));
       execute(Command.newBuilder().setRunId(runId).setResume(resume));
     }
   }
@@ -144,29 +144,48 @@ final class VersionChoiceScenario {
         Set.of(0));
   }
 
-  /** The run fails in a step that a rollback removes, and only then reaches the change. */
+  /**
+   * The run fails in a step that a rollback removes, and only then reaches the change. That is
+   * known only if another run has shown that the failing build makes the call.
+   */
   private void resetBeforeUnreachedChange() {
+    boolean hasMadeCall = random.nextBoolean();
+    deploy("bad", THE_CHANGE, true);
+    if (hasMadeCall) {
+      // Until the leaders have logged that the earlier builds have left, those count too.
+      simulation.scheduler.runFor(Duration.ofSeconds(20));
+      // Enough runs for one to share the partition of the failing run.
+      List<String> runIds = RunSendScenario.createRunIds("passing-", 100);
+      startRuns(runIds);
+      runIds.forEach(runId -> waitForStatus(runId, RunStatus.RUN_STATUS_COMPLETED));
+    }
     failsStep = true;
     validatesAddress = true;
-    deploy("bad", THE_CHANGE, true);
     startRuns(List.of(UNREACHED_RUN_ID));
     waitForStatus(UNREACHED_RUN_ID, RunStatus.RUN_STATUS_FAILED);
     failsStep = false;
     validatesAddress = false;
     deploy("rollback", THE_CHANGE, true);
-    resetAndCheck(
-        UNREACHED_RUN_ID, ResetRun.newBuilder(), RunStatus.RUN_STATUS_COMPLETED, Set.of(1));
+    simulation.scheduler.runFor(Duration.ofSeconds(random.nextInt(30)));
+    branchesByRunId.clear();
+    execute(
+        Command.newBuilder()
+            .setRunId(UNREACHED_RUN_ID)
+            .setReset(ResetRun.newBuilder().setRequestToken(1)));
+    if (!hasMadeCall) {
+      resumeIfUnknown(UNREACHED_RUN_ID, 1);
+    }
+    waitForBranches(UNREACHED_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(1));
   }
 
   private void resetAndCheck(ResetRun.Builder reset, RunStatus status, Set<Integer> expected) {
-    resetAndCheck(REPAIRED_RUN_ID, reset, status, expected);
-  }
-
-  private void resetAndCheck(
-      String runId, ResetRun.Builder reset, RunStatus status, Set<Integer> expected) {
     branchesByRunId.clear();
     reset.setRequestToken(random.nextLong() | 1);
-    execute(Command.newBuilder().setRunId(runId).setReset(reset));
+    execute(Command.newBuilder().setRunId(REPAIRED_RUN_ID).setReset(reset));
+    waitForBranches(REPAIRED_RUN_ID, status, expected);
+  }
+
+  private void waitForBranches(String runId, RunStatus status, Set<Integer> expected) {
     waitForStatus(runId, status);
     Set<Integer> branches = branchesByRunId.getOrDefault(runId, Set.of());
     if (!branches.equals(expected)) {

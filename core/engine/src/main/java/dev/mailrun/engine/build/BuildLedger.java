@@ -8,6 +8,7 @@ import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.EarlierBuilds;
+import dev.mailrun.protocol.IndexTimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -26,6 +27,8 @@ public class BuildLedger {
 
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
 
+  private final DepartedBuilds departedBuilds;
+
   /** A run that was runnable at this index time may have lost a task on any build. */
   private long unknownUntil;
 
@@ -41,6 +44,7 @@ public class BuildLedger {
   public BuildLedger(PartitionMetadata stored) {
 
     stored.getBuildsList().forEach(record -> getRecords(record.getWorkflow()).add(record));
+    departedBuilds = new DepartedBuilds(stored.getBuildDepartures());
     unknownUntil = stored.getBuildsUnknownUntil();
     isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
 
@@ -65,6 +69,7 @@ public class BuildLedger {
         .setBuildsUnknownOnlyByRestore(isUnknownOnlyByRestore)
         .setVersion3EndTime(version3EndTime)
         .setProtocol1ActiveAt(protocol1ActiveAt);
+    departedBuilds.writeTo(metadata);
   }
 
   /** Returns the last index time at which a worker of protocol version 1 could get tasks, or 0. */
@@ -85,8 +90,13 @@ public class BuildLedger {
   public void recordEntry(CommandBatch batch, long indexTime, boolean isRestoring) {
     if (isRestoring) {
       markUnknownUntil(indexTime);
+      departedBuilds.clear();
     }
-    batch.getBuildsList().forEach(this::update);
+    for (int index = 0; index < batch.getBuildsCount(); index++) {
+      BuildRecord record = batch.getBuilds(index);
+      departedBuilds.recordUpdate(getRecord(record), record, indexTime);
+      update(record);
+    }
     if (hasActiveProtocol1Build) {
       protocol1ActiveAt = Math.max(protocol1ActiveAt, indexTime);
     }
@@ -259,6 +269,18 @@ public class BuildLedger {
             .toList();
   }
 
+  /**
+   * Returns the builds with other code than {@code current} that may have recorded an entry in
+   * {@code range}; an empty record if unknown. Only {@link #recordEntry} keeps that up to date.
+   */
+  Stream<BuildRecord> streamOtherBuilds(BuildRecord current, IndexTimeRange range) {
+    return Stream.concat(
+            departedBuilds.streamBuilds(current.getWorkflow(), range.getStartTime()),
+            streamRecords(current.getWorkflow()).filter(DepartedBuilds::isPresent))
+        .filter(build -> build.getActivatedAt() <= range.getEndTime())
+        .filter(build -> !DepartedBuilds.hasSameCode(build, current));
+  }
+
   /** Stores the builds that may have a task of a run, because a backup lacks the ledger. */
   public void exportRecord(RunRecord.Builder record) {
     if (record.getFinalStatusValue() != 0 || record.hasOpenWait() || record.hasOpenDelivery()) {
@@ -362,7 +384,7 @@ public class BuildLedger {
         .build();
   }
 
-  private static boolean isSameBuild(BuildRecord first, BuildRecord second) {
+  static boolean isSameBuild(BuildRecord first, BuildRecord second) {
     return first.getBuildId().equals(second.getBuildId())
         && first.getProtocolVersion() == second.getProtocolVersion();
   }

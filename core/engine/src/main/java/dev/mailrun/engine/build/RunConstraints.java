@@ -1,10 +1,10 @@
 package dev.mailrun.engine.build;
 
-import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
-
 import dev.mailrun.engine.format.RunRecord;
+import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.IndexTimeRange;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.VersionConstraints;
@@ -17,20 +17,9 @@ public final class RunConstraints {
 
   /** Removes what {@code entry}, which is appended to the history, has made obsolete. */
   public static void passEntry(RunRecord.Builder record, HistoryEntry entry) {
-    if (!record.hasVersionConstraints()) {
-      return;
+    if (record.hasVersionConstraints()) {
+      storeConstraints(record, VersionRules.passEntry(record.getVersionConstraints(), entry));
     }
-    VersionConstraints.Builder constraints = record.getVersionConstraints().toBuilder();
-    if (entry.getMarker().getKind() == MARKER_KIND_VERSION) {
-      removeVersion(constraints, entry.getMarker().getName());
-    } else if (!entry.hasMarker()) {
-      int outcomeCount = constraints.getDiscardedOutcomeCount() - VersionRules.countOutcomes(entry);
-      constraints.clearStepStarted().setDiscardedOutcomeCount(Math.max(outcomeCount, 0));
-      if (outcomeCount <= 0) {
-        constraints.clearDiscardedOperationHashes().clearHasUnnamedStep().clearUnreachedChangeId();
-      }
-    }
-    storeConstraints(record, constraints.build());
   }
 
   /** Sets the next version of a change. At the limit, it replaces the choice for another one. */
@@ -40,20 +29,30 @@ public final class RunConstraints {
         && !constraints.containsVersions(choice.getName())) {
       removeVersion(constraints, Collections.min(constraints.getVersionsMap().keySet()));
     }
-    discardStepStart(constraints);
+    // So step_started follows every choice.
+    if (constraints.getStepStarted()) {
+      discardLostTasks(constraints, record, logTime);
+    }
     constraints
         .putVersions(choice.getName(), choice.getNumber())
         .putChosenAt(choice.getName(), PartitionClock.toIndexTime(record, logTime));
   }
 
-  /** Counts a started step as discarded, so that {@code step_started} follows every choice. */
-  public static void discardStepStart(VersionConstraints.Builder constraints) {
-    if (constraints.getStepStarted()) {
-      constraints
-          .clearStepStarted()
-          .setHasUnnamedStep(true)
-          .setDiscardedOutcomeCount(Math.max(constraints.getDiscardedOutcomeCount(), 1));
-    }
+  /** Notes that no later call is at the position of the tasks that the run may have lost. */
+  public static void discardLostTasks(
+      VersionConstraints.Builder constraints, RunRecord.Builder record, long logTime) {
+    extendRange(
+        constraints.clearStepStarted().getLostTaskRangeBuilder(),
+        RunnableTime.getRunnableSince(record),
+        PartitionClock.toIndexTime(record, logTime));
+  }
+
+  /** Makes {@code range}, which may be empty, include two index times. */
+  public static void extendRange(IndexTimeRange.Builder range, long startTime, long endTime) {
+    range
+        .setStartTime(
+            range.getEndTime() == 0 ? startTime : Math.min(range.getStartTime(), startTime))
+        .setEndTime(Math.max(range.getEndTime(), endTime));
   }
 
   public static void removeVersion(VersionConstraints.Builder constraints, String changeId) {

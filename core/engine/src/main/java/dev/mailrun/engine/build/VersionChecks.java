@@ -8,10 +8,12 @@ import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.IndexTimeRange;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the build {@code current} may record the version markers of a commit. A worker
  * commits a version before any step of its branch, so a refusal is early enough, whatever its SDK.
  *
+ * @param ledger includes the losses that are not in the log, unlike {@code loggedLedger}
  * @param restored null unless the run and its cluster are in the restored state
  * @param canChooseVersion whether a resume can end the parking for an unknown build
  */
@@ -26,6 +29,7 @@ public record VersionChecks(
     RunRecord.Builder record,
     BuildRecord current,
     BuildLedger ledger,
+    BuildLedger loggedLedger,
     @Nullable RestoredVersions restored,
     boolean canChooseVersion) {
   private static final String REMEDY = "'mailrun resume --choose-version %s:VERSION'";
@@ -33,7 +37,7 @@ public record VersionChecks(
   /** Restates the constraints of {@code task} in the fields that a worker of 0.4.0 reads. */
   public static void translateConstraints(Task.Builder task, int protocolVersion) {
     VersionConstraints constraints = task.getVersionConstraints();
-    if (constraints.getStepStarted() || constraints.getDiscardedOutcomeCount() > 0) {
+    if (constraints.getStepStarted()) {
       task.clearChosenVersions()
           .setEarlierBuilds(
               task.hasEarlierBuilds()
@@ -41,8 +45,7 @@ public record VersionChecks(
                   : EarlierBuilds.newBuilder()
                       .setAllowsDecodeError(true)
                       .setMinProtocolVersion(protocolVersion));
-    }
-    if (!constraints.getStepStarted()) {
+    } else {
       task.putAllChosenVersions(constraints.getVersionsMap());
       constraints.getContestedChangeIdsList().forEach(task::removeChosenVersions);
     }
@@ -50,17 +53,36 @@ public record VersionChecks(
 
   /** Returns the constraints of the run for a task of {@code current}. */
   public VersionConstraints createTaskConstraints() {
-    VersionConstraints constraints = record.getVersionConstraints();
-    if (constraints.getChosenAtCount() == 0) {
-      return constraints;
-    }
-    return constraints.toBuilder()
+    VersionConstraints.Builder constraints = addDiscardedBuilds();
+    return constraints
         .addAllContestedChangeIds(
             constraints.getChosenAtMap().keySet().stream()
                 .filter(this::isContested)
                 .sorted()
                 .toList())
         .build();
+  }
+
+  /** Returns the constraints of the run, with what is known of the builds of its discarded work. */
+  private VersionConstraints.Builder addDiscardedBuilds() {
+    VersionConstraints.Builder constraints = record.getVersionConstraints().toBuilder();
+    List<BuildRecord> builds = new ArrayList<>();
+    if (constraints.hasLostTaskRange()) {
+      IndexTimeRange range = constraints.getLostTaskRange();
+      builds.addAll(ledger.listLostBuilds(current, range.getStartTime()));
+      builds.removeIf(lost -> lost.getActivatedAt() > range.getEndTime());
+    }
+    if (!builds.isEmpty()) {
+      constraints.addDiscardedOperationHashes(VersionRules.UNIDENTIFIED_OPERATION_HASH);
+    }
+    if (constraints.hasDiscardedRange()) {
+      loggedLedger.streamOtherBuilds(current, constraints.getDiscardedRange()).forEach(builds::add);
+    }
+    // A declaration is no evidence here, because the call may have been disabled.
+    return constraints
+        .setIsSameBuild(builds.isEmpty())
+        .addAllCalledChangeIds(
+            BuildLedger.intersectChangeIds(builds.stream().map(BuildRecord::getChangeIdsList)));
   }
 
   /** Returns whether a lost task may have begun the old branch after the choice of another. */
@@ -80,40 +102,34 @@ public record VersionChecks(
 
   /** Returns why the run must park in place of {@code commit}, or null if it need not. */
   public @Nullable String findObjection(CommitTask commit) {
-    int outcomeCount = 0;
-    boolean followsOnlyMarkers = true;
+    VersionConstraints constraints = addDiscardedBuilds().build();
     for (HistoryEntry entry : commit.getEntriesList()) {
       if (entry.getMarker().getKind() == MARKER_KIND_VERSION) {
-        String objection = findObjection(entry.getMarker(), outcomeCount, followsOnlyMarkers);
+        String objection = findObjection(entry.getMarker(), constraints);
         if (objection != null) {
           return objection;
         }
       }
-      outcomeCount += VersionRules.countOutcomes(entry);
-      followsOnlyMarkers &= entry.hasMarker();
+      constraints = VersionRules.passEntry(constraints, entry);
     }
     return null;
   }
 
-  private @Nullable String findObjection(
-      MarkerEntry marker, int outcomeCount, boolean followsOnlyMarkers) {
+  private @Nullable String findObjection(MarkerEntry marker, VersionConstraints constraints) {
     String changeId = marker.getName();
-    VersionConstraints constraints = record.getVersionConstraints();
-    int requiredVersion =
-        VersionRules.findRequiredVersion(constraints, changeId, outcomeCount, followsOnlyMarkers);
-    if (marker.getValue() == 0
-        && current.getProtocolVersion() < VersionRules.FIRST_VERSION
-        && constraints.getUnreachedChangeId().equals(changeId)
-        && !constraints.containsVersions(changeId)) {
-      return ("The SDK of build \"%s\" cannot select the version of change \"%s\" after a reset."
-              + " Upgrade it, or run "
-              + REMEDY)
-          .formatted(current.getBuildId(), changeId, changeId);
+    int requiredVersion = VersionRules.findRequiredVersion(constraints, changeId);
+    if (requiredVersion == VersionRules.UNKNOWN && !marker.getRetired()) {
+      // A later SDK parks the run itself, unless it has replayed the discarded step.
+      if (current.getProtocolVersion() < VersionRules.FIRST_VERSION) {
+        return VersionRules.describeUnknownVersion(changeId);
+      } else if (marker.getValue() == 0) {
+        return null;
+      }
     }
     if (marker.getValue() == 0 && requiredVersion > 0 && isContested(changeId)) {
       return findUnknownBuild(changeId);
     }
-    if (requiredVersion != VersionRules.UNCONSTRAINED) {
+    if (requiredVersion >= 0) {
       // As in a replay, a retired change may have been passed by code that has removed its call.
       return marker.getValue() == requiredVersion
               || (marker.getRetired() && !constraints.containsVersions(changeId))

@@ -3,9 +3,9 @@ package dev.mailrun.engine.reset;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
 
 import dev.mailrun.engine.build.RunConstraints;
-import dev.mailrun.engine.build.TentativeVersions;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
@@ -13,13 +13,18 @@ import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a run on its branches across a reset. Even a failed attempt may have had its effect, which
  * only the same step with the same idempotency key does not repeat. So up to the last discarded
- * attempt or delivery, each change has the version of its discarded marker. {@link
- * TentativeVersions} decides the others.
+ * attempt or delivery, each change has the version of its discarded marker. The run also keeps the
+ * discarded operations until it has repeated them, because each may be in the old branch of a
+ * change without a marker. {@link VersionRules#findRequiredVersion} decides those changes.
  */
 final class ResetVersions {
   private ResetVersions() {}
@@ -67,29 +72,32 @@ final class ResetVersions {
       return;
     }
     VersionConstraints.Builder constraints = run.record.getVersionConstraints().toBuilder();
-    RunConstraints.discardStepStart(constraints);
-    // What the run had executed beyond its history follows all discarded entries.
-    int outcomeCount = constraints.getDiscardedOutcomeCount();
-    List<HistoryEntry> executed =
-        outcomeCount > 0 ? plan.getDiscarded() : selectExecuted(plan.getDiscarded());
-    if (!selectExecuted(plan.getDiscarded()).isEmpty()) {
+    List<HistoryEntry> discarded = plan.getDiscarded();
+    boolean hasPassedAll =
+        constraints.getStepStarted() || constraints.getDiscardedOperationHashesCount() > 0;
+    if (constraints.getStepStarted()
+        || (plan.mayHaveLostStep() && !discarded.stream().allMatch(HistoryEntry::hasMarker))) {
+      RunConstraints.discardLostTasks(constraints, run.record, context.now());
+    }
+    List<HistoryEntry> executed = selectExecuted(discarded);
+    if (!executed.isEmpty()) {
       // Code without the call may have executed these entries in spite of an earlier choice.
       for (String changeId : List.copyOf(constraints.getChosenAtMap().keySet())) {
         RunConstraints.removeVersion(constraints, changeId);
       }
-      constraints.clearUnreachedChangeId();
+      addOperations(constraints, executed, plan.getRetainedGroup());
+      // Corrections of time since an entry make its index time uncertain, which widens the range.
+      RunConstraints.extendRange(
+          constraints.getDiscardedRangeBuilder(),
+          findStartTime(run, executed),
+          PartitionClock.toIndexTime(
+              run.record,
+              executed.stream().mapToLong(HistoryEntry::getRecordedAt).max().orElseThrow()));
     }
-    TentativeVersions.addOperations(constraints, executed);
-    if (outcomeCount == 0 && !executed.isEmpty()) {
-      // The last step of a parked run may have attempts and no outcome.
-      outcomeCount = VersionRules.countOutcomes(executed.getLast()) == 0 ? 1 : 0;
+    if (!discarded.isEmpty()) {
+      constraints.setNextStepName(plan.getRetainedGroup() == null ? findFirstStep(discarded) : "");
     }
-    StepGroup retained = plan.getRetainedGroup();
-    outcomeCount += countOutcomes(executed);
-    outcomeCount -= retained == null ? 0 : countOutcomes(retained.createFirstRound());
-    constraints.setDiscardedOutcomeCount(outcomeCount);
-    for (MarkerEntry marker :
-        listMarkers(plan.mayHaveLostStep() ? plan.getDiscarded() : executed)) {
+    for (MarkerEntry marker : listMarkers(hasPassedAll ? discarded : selectPassed(plan))) {
       if (constraints.getVersionsCount() < Limits.MAX_NAME_COUNT) {
         constraints.putVersions(marker.getName(), (int) marker.getValue());
       }
@@ -100,6 +108,60 @@ final class ResetVersions {
     }
   }
 
+  /** Adds each operation of {@code executed} once, except the steps that keep their results. */
+  private static void addOperations(
+      VersionConstraints.Builder constraints,
+      List<HistoryEntry> executed,
+      @Nullable StepGroup retained) {
+    List<Integer> hashes = new ArrayList<>(constraints.getDiscardedOperationHashesList());
+    // The last steps of a parked run may have attempts and no outcome.
+    Set<Integer> unfinishedHashes = new LinkedHashSet<>();
+    for (HistoryEntry entry : executed) {
+      if (VersionRules.endsOperation(entry)) {
+        hashes.add(VersionRules.hashOperation(entry));
+        unfinishedHashes.remove(hashes.getLast());
+      } else if (VersionRules.isOperation(entry)) {
+        unfinishedHashes.add(VersionRules.hashOperation(entry));
+      }
+    }
+    hashes.addAll(unfinishedHashes);
+    if (retained != null) {
+      retained.createFirstRound().stream()
+          .filter(VersionRules::endsOperation)
+          .map(VersionRules::hashOperation)
+          .forEach(hashes::remove);
+    }
+    constraints
+        .clearDiscardedOperationHashes()
+        .addAllDiscardedOperationHashes(
+            hashes.size() > Limits.MAX_NAME_COUNT
+                ? List.of(VersionRules.UNIDENTIFIED_OPERATION_HASH)
+                : hashes);
+  }
+
+  /** Returns a log time that is not after the commit of any of {@code entries}. */
+  private static long findStartTime(Run run, List<HistoryEntry> entries) {
+    HistoryEntry first = entries.getFirst();
+    long firstTime =
+        switch (first.getKindCase()) {
+          case WAIT -> first.getWait().getOpenedAt();
+          // A delivery has only the time of its answer.
+          case START_CHILD, SEND_EVENT, KEY -> run.record.getStartedAt();
+          default -> first.getRecordedAt();
+        };
+    return entries.stream().mapToLong(HistoryEntry::getRecordedAt).reduce(firstTime, Math::min);
+  }
+
+  /** Returns the step with which {@code discarded} begins, or an empty text. */
+  private static String findFirstStep(List<HistoryEntry> discarded) {
+    return discarded.stream()
+        .filter(entry -> entry.getMarker().getKind() != MARKER_KIND_VERSION)
+        .filter(entry -> !StepGroup.isErrorInNextStep(entry))
+        .findFirst()
+        .map(VersionRules::getStepName)
+        .orElse("");
+  }
+
   /** Returns the discarded entries after which a step or delivery may have begun. */
   private static List<HistoryEntry> selectPassed(ResetPlan plan) {
     return plan.mayHaveLostStep() ? plan.getDiscarded() : selectExecuted(plan.getDiscarded());
@@ -108,21 +170,10 @@ final class ResetVersions {
   /** Returns the entries up to the last one that may have had an effect outside the run. */
   private static List<HistoryEntry> selectExecuted(List<HistoryEntry> discarded) {
     int count = discarded.size();
-    while (count > 0 && !mayHaveEffect(discarded.get(count - 1))) {
+    while (count > 0 && !VersionRules.isOperation(discarded.get(count - 1))) {
       count--;
     }
     return discarded.subList(0, count);
-  }
-
-  private static boolean mayHaveEffect(HistoryEntry entry) {
-    return entry.hasStep()
-        || entry.hasStartChild()
-        || entry.hasSendEvent()
-        || StepGroup.isAnnouncement(entry);
-  }
-
-  private static int countOutcomes(List<HistoryEntry> entries) {
-    return entries.stream().mapToInt(VersionRules::countOutcomes).sum();
   }
 
   private static List<MarkerEntry> listMarkers(List<HistoryEntry> entries) {

@@ -39,9 +39,6 @@ public final class CommitHandler extends RunCommandHandler {
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     CommandResult result = Tasks.commitTask(run, command.getCommit(), context);
-    if (result.equals(Tasks.VERSION_REJECTED)) {
-      return new Outcome(result, true, DispatchIndex.TABLES);
-    }
     return Outcome.changedIfOk(
         result, result.getTaskContinues() ? List.of() : DispatchIndex.TABLES);
   }

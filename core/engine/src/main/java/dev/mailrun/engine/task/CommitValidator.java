@@ -54,7 +54,6 @@ final class CommitValidator {
     if (commit.hasPermitRequest()) {
       PermitRequests.validateRequest(commit);
     }
-    checkText("nextStepName", commit.getNextStepName(), Limits.MAX_NAME_BYTES);
     checkCount("calledChangeIds", commit.getCalledChangeIdsCount(), Limits.MAX_NAME_COUNT);
     check(
         !commit.getStartsStep() || commit.getEndCase() == CommitTask.EndCase.END_NOT_SET,

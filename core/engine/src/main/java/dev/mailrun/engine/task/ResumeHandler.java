@@ -19,7 +19,6 @@ import dev.mailrun.engine.reset.Resets;
 import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.engine.wait.Waits;
 import dev.mailrun.protocol.Command;
-import dev.mailrun.protocol.ResumeRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +65,7 @@ public final class ResumeHandler extends RunCommandHandler {
         run.record.getParked() || (endsBackoffs && run.record.getTaskFailureCount() > 0);
     boolean hasFailedStep = endsBackoffs && !run.record.getOpenWait().getRetriedStep().isEmpty();
     if (run.record.getParked()) {
-      recordDecisions(run.record, command.getResume(), context);
+      allowDecodeError(run.record, context);
     }
     String refusal =
         run.record.getHasReplacedFailure()
@@ -74,6 +73,11 @@ public final class ResumeHandler extends RunCommandHandler {
                 && !command.getResume().getKeepsFailedStep()
             ? Resets.retryFailedStep(run, context)
             : "";
+    // It follows the retry, which ends the choices that precede it.
+    if (run.record.getParked() && command.getResume().hasChosenVersion()) {
+      RunConstraints.chooseVersion(
+          run.record, command.getResume().getChosenVersion(), context.now());
+    }
     if (hasFailedTask) {
       Parking.resumeRun(run, context);
     }
@@ -87,14 +91,10 @@ public final class ResumeHandler extends RunCommandHandler {
         : Outcome.unchanged(RunResults.createSuccess(run).toBuilder().setUnchanged(true).build());
   }
 
-  /** Records the operator's answers to what a parked run cannot know of a lost task. */
-  private static void recordDecisions(
-      RunRecord.Builder record, ResumeRun resume, LogContext context) {
+  /** Records the operator's answer to what a parked run cannot know of a lost task. */
+  private static void allowDecodeError(RunRecord.Builder record, LogContext context) {
     if (record.getDecodeFailureBuildsCount() > 0 && context.rules().constrainsVersions()) {
       record.setDecodeErrorAllowedAt(PartitionClock.toIndexTime(record, context.now()));
-    }
-    if (resume.hasChosenVersion()) {
-      RunConstraints.chooseVersion(record, resume.getChosenVersion(), context.now());
     }
   }
 }

@@ -7,7 +7,6 @@ import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
 import dev.mailrun.engine.block.BlockGroups;
 import dev.mailrun.engine.build.RunConstraints;
-import dev.mailrun.engine.build.TentativeVersions;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
@@ -54,10 +53,6 @@ import org.jspecify.annotations.Nullable;
 public final class Tasks {
   static final CommandResult TASK_LOST =
       Results.create(RESULT_CODE_TASK_LOST, "The run has moved past the position of the task");
-
-  /** Unlike {@link #TASK_LOST}, it follows a change of the run. The worker drops its handler. */
-  static final CommandResult VERSION_REJECTED =
-      Results.create(RESULT_CODE_TASK_LOST, "The next task selects the version of a change again");
 
   /** Smaller than a page of a query, because commands wait behind the reads of a task. */
   private static final int MAX_TASK_ENTRIES = 1024;
@@ -155,22 +150,6 @@ public final class Tasks {
       return RepeatedCommits.answerOutdatedCommit(run, commit);
     }
     run.record.clearHasReplacedFailure();
-    TentativeVersions.Rejection rejection =
-        TentativeVersions.findRejection(run.record.getVersionConstraints(), commit);
-    if (rejection == null) {
-      return applyCommit(run, commit, context);
-    }
-    applyCommit(run, TentativeVersions.truncateCommit(commit, rejection.entryIndex()), context);
-    Failure failure = rejection.failure();
-    if (failure == null) {
-      run.record.getVersionConstraintsBuilder().setUnreachedChangeId(rejection.changeId());
-    } else {
-      Parking.recordFailure(run, failure, true, context);
-    }
-    return VERSION_REJECTED;
-  }
-
-  private static CommandResult applyCommit(Run run, CommitTask commit, LogContext context) {
     Failure labelFailure =
         commit.hasLabelChanges() ? Labels.checkChanges(run, commit.getLabelChanges()) : null;
     return applyCommit(

@@ -22,6 +22,7 @@ import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.TaskToken;
+import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.server.dispatch.Assignment.State;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
@@ -365,7 +366,8 @@ final class AssignmentTable {
       assignment.build.onCommand(assignment.getRun(), command);
       submitInPlaceOfWorker(
           assignment,
-          FailureCommands.createRefusalReport(assignment, command, "VersionUnknown", objection));
+          FailureCommands.createRefusalReport(
+              assignment, command, VersionRules.UNKNOWN_FAILURE_TYPE, objection));
     }
     return objection != null;
   }

@@ -267,6 +267,7 @@ final class BuildTracker {
           runRecord,
           record,
           ledger,
+          engine.getBuilds(),
           policy.getRestored() ? findRestoredVersions(run) : null,
           policy.getStateMachineVersion() >= VersionRules.FIRST_VERSION);
     }
@@ -282,6 +283,17 @@ final class BuildTracker {
               getIndexTime());
     }
 
+    /** A build that was active or lost a task at an earlier version gets the earliest time. */
+    private BuildRecord addActivationTime(BuildRecord build) {
+      return build.getActivatedAt() != 0
+              || engine.getPolicy().getStateMachineVersion() < VersionRules.FIRST_VERSION
+          ? build
+          : build.toBuilder()
+              .setActivatedAt(
+                  build.getActive() || build.getTaskLostAt() != 0 ? 1 : Math.max(getIndexTime(), 1))
+              .build();
+    }
+
     private void addHolder(WorkerHello worker) {
       long instanceId = worker.getInstanceId();
       long holderId =
@@ -291,7 +303,7 @@ final class BuildTracker {
       wasDetached = false;
       detachedHolderIds.remove(holderId);
       boolean isNewHolder = !hasHolder(holderId);
-      BuildRecord declared = addDeclaration(worker);
+      BuildRecord declared = addActivationTime(addDeclaration(worker));
       if (isNewHolder || !record.getActive() || record.getIdle() || !declared.equals(record)) {
         BuildRecord.Builder changed =
             declared.toBuilder().setActive(true).clearIdle().clearDeactivatedAt();
@@ -303,7 +315,10 @@ final class BuildTracker {
     private void activate(WorkerHello worker) {
       wasDetached = false;
       if (!record.getActive()) {
-        propose(addDeclaration(worker).toBuilder().setActive(true).clearDeactivatedAt());
+        propose(
+            addActivationTime(addDeclaration(worker)).toBuilder()
+                .setActive(true)
+                .clearDeactivatedAt());
         activationCount = proposedUpdateCount;
       }
     }

@@ -10,15 +10,18 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.FailTask;
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TerminateRun;
+import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
@@ -173,6 +176,46 @@ class VersionChoiceTest {
     harness.reelect();
 
     assertThat(passChange()).isEqualTo(returns ? PARKED : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetKnowsTheCallsOfABuildThatHasLeft(boolean hasMadeCall) {
+    var stepStart = CommitTask.newBuilder().setStartsStep(true);
+    loseTask(
+        createDeclaringHello(), hasMadeCall ? stepStart.addCalledChangeIds(CHANGE_ID) : stepStart);
+    failStep(createDeclaringHello());
+    harness.advanceMillis(20_000);
+    harness.reelect();
+
+    reset(ResetRun.newBuilder());
+
+    assertThat(passChange()).isEqualTo(hasMadeCall ? 1 : PARKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void buildIdStandsForTheSameCodeOnlyWithTheSameDeclaration(boolean declaresMore) {
+    failStep(TestWorker.createHello("old"));
+    harness.advanceMillis(50);
+    reset(ResetRun.newBuilder());
+
+    Task task =
+        loseTask(declaresMore ? createDeclaringHello() : TestWorker.createHello("old"), null);
+
+    assertThat(VersionRules.findRequiredVersion(task.getVersionConstraints(), CHANGE_ID))
+        .isEqualTo(declaresMore ? VersionRules.UNKNOWN : VersionRules.UNCONSTRAINED);
+  }
+
+  private void failStep(WorkerHello.Builder hello) {
+    var commit = CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Down"));
+    commit.addEntriesBuilder().getStepBuilder().setName("ship").setFailure(commit.getFail());
+    loseTask(hello, commit);
+  }
+
+  private void reset(ResetRun.Builder reset) {
+    harness.submit(Command.newBuilder().setRunId("run").setReset(reset.setRequestToken(1)).build());
+    harness.advanceMillis(50);
   }
 
   private void resume(ResumeRun.Builder resume) {

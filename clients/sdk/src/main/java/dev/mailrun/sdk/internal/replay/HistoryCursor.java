@@ -16,6 +16,7 @@ import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SkippedRanges;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
@@ -59,10 +60,14 @@ final class HistoryCursor implements ScopedState {
   private boolean reachedStep;
   private boolean isStepStartRecorded;
 
-  /** The history length of the current task, and the outcomes that the handler has passed since. */
+  /** The history length of the current task, and its constraints after the entries passed since. */
   private int taskHistoryLength;
 
-  private int taskOutcomeCount;
+  private VersionConstraints constraints;
+
+  /** The first change whose buffered version 0 stands only if the discarded step follows. */
+  private @Nullable String replayedChangeId;
+
   private boolean hasVersionDependentValue;
   private long replayCost;
   private int replayCostFactor = 1;
@@ -91,6 +96,7 @@ final class HistoryCursor implements ScopedState {
     this.reachedStep = history.reachedStep();
     this.isStepStartRecorded = history.isStepStartRecorded();
     this.taskHistoryLength = gate.getTask().getHistoryLength();
+    this.constraints = gate.getTask().getVersionConstraints();
   }
 
   int getPosition() {
@@ -169,11 +175,41 @@ final class HistoryCursor implements ScopedState {
 
   /** See {@link VersionRules#findRequiredVersion}. */
   int findRequiredVersion(String changeId) {
-    return VersionRules.findRequiredVersion(
-        getTask().getVersionConstraints(),
-        changeId,
-        taskOutcomeCount,
-        hasOnlyMarkersFrom(taskHistoryLength));
+    return VersionRules.findRequiredVersion(constraints, changeId);
+  }
+
+  /**
+   * Passes a call whose version is {@link VersionRules#UNKNOWN}, or parks the run. If a discarded
+   * step followed this position, the call is replayed like any call without a marker before a
+   * recorded step: it has version 0, and the handler must then attempt that step.
+   */
+  void replayDiscardedCall(String changeId) {
+    if (replayedChangeId == null) {
+      replayedChangeId = changeId;
+    }
+    if (constraints.getNextStepName().isEmpty()) {
+      parkIfReplayIsIncomplete();
+    }
+  }
+
+  /** Precedes a new attempt of the step {@code stepName}. */
+  void matchDiscardedStep(String stepName) {
+    if (replayedChangeId != null && stepName.equals(constraints.getNextStepName())) {
+      replayedChangeId = null;
+    }
+    parkIfReplayIsIncomplete();
+  }
+
+  /** Parking drops the buffer, unless it has a step, and none follows a replayed call. */
+  private void parkIfReplayIsIncomplete() {
+    if (replayedChangeId != null) {
+      Failure cause =
+          Failure.newBuilder()
+              .setType(VersionRules.UNKNOWN_FAILURE_TYPE)
+              .setMessage(VersionRules.describeUnknownVersion(replayedChangeId))
+              .build();
+      throw gate.unwind(createFailure(cause, true));
+    }
   }
 
   /** Returns whether this task committed the last entries, and has started no step since. */
@@ -244,7 +280,9 @@ final class HistoryCursor implements ScopedState {
     replayCost += replayCostFactor * estimateReplayCost(entry);
     reads.addEntry(entry, position, scopeStartPosition);
     headers.addWait(entry.getWait());
-    taskOutcomeCount += position < taskHistoryLength ? 0 : VersionRules.countOutcomes(entry);
+    if (position >= taskHistoryLength) {
+      constraints = VersionRules.passEntry(constraints, entry);
+    }
     position++;
     if (!skippedFailures.isEmpty() && !entry.hasMarker()) {
       skippedFailures.clear();
@@ -308,7 +346,7 @@ final class HistoryCursor implements ScopedState {
   }
 
   /** Commits what must be durable before a step starts, or returns false if there is nothing. */
-  boolean commitBeforeStep(String stepName, boolean isParallel) {
+  boolean commitBeforeStep(boolean isParallel) {
     // The events of an earlier worker's history are not compared, because steps may decode them.
     boolean needsCodecRecord =
         (hasVersionDependentValue || historyLength > 0) && lacksCodecRecord();
@@ -328,15 +366,11 @@ final class HistoryCursor implements ScopedState {
       parkForSharedValue();
       return false;
     }
-    awaitAnswer(
-        drainBuffer(commit -> addStepStart(commit, stepName)), replayCost >= BLOCKING_REPLAY_COST);
+    awaitAnswer(drainBuffer(this::addStepStart), replayCost >= BLOCKING_REPLAY_COST);
     return true;
   }
 
-  private void addStepStart(CommitTask.Builder commit, String stepName) {
-    if (getTask().getVersionConstraints().getDiscardedOutcomeCount() > 0) {
-      commit.setNextStepName(stepName);
-    }
+  private void addStepStart(CommitTask.Builder commit) {
     if (getTask().getRecordsStepStarts()) {
       commit.setStartsStep(true).addAllCalledChangeIds(versions.listCalledChangeIds());
     }
@@ -351,13 +385,12 @@ final class HistoryCursor implements ScopedState {
   }
 
   /** Ends the task with {@code request}. It returns if a later task resumes this handler. */
-  void awaitPermit(String stepName, PermitRequest request) {
+  void awaitPermit(PermitRequest request) {
     // If a replay has outlasted one permit, the next one should find the handler at its step.
     boolean prefersBlocking =
         findPermit() != null || (gate.expectsResumption() && replayCost >= BLOCKING_REPLAY_COST);
     awaitAnswer(
-        drainBuffer(commit -> addStepStart(commit.setPermitRequest(request), stepName)),
-        prefersBlocking);
+        drainBuffer(commit -> addStepStart(commit.setPermitRequest(request))), prefersBlocking);
   }
 
   void onStepStart() {
@@ -393,6 +426,7 @@ final class HistoryCursor implements ScopedState {
     if (recorded != null) {
       return diverge(recorded, description);
     }
+    parkIfReplayIsIncomplete();
     return gate.unwind(
         createFailure(
             FailTask.newBuilder().setCause(cause).setPark(true).setReplacesFailure(true)));
@@ -421,6 +455,7 @@ final class HistoryCursor implements ScopedState {
   }
 
   private List<Command> drainBuffer(Consumer<CommitTask.Builder> end) {
+    parkIfReplayIsIncomplete();
     parkForSharedValue();
     return buffer.drain(historyLength, end);
   }
@@ -456,9 +491,9 @@ final class HistoryCursor implements ScopedState {
     historyLength = answer.historyLength();
     reachedStep = answer.reachedStep();
     isStepStartRecorded = answer.isStepStartRecorded();
-    if (taskHistoryLength != getTask().getHistoryLength()) {
+    if (position <= getTask().getHistoryLength()) {
       taskHistoryLength = getTask().getHistoryLength();
-      taskOutcomeCount = 0;
+      constraints = getTask().getVersionConstraints();
     }
   }
 

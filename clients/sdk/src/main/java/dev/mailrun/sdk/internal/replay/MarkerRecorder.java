@@ -19,8 +19,9 @@ import java.util.function.Supplier;
  * <p>A run never executes both branches of a change. A build that has the change commits its marker
  * before any step of either branch. A build without it can start a step of the old branch and leave
  * no entry. If such a build may have lost a task of the run, the next task records version 0. So it
- * does where the run has recorded the start of a step, or a reset has discarded a step. The leader
- * parks the run in place of a version 0 that rests on a build whose changes it does not know.
+ * does where the run has recorded the start of a step. The leader parks the run in place of a
+ * version 0 that rests on a build whose changes it does not know. For a run that was reset, see
+ * {@link HistoryCursor#replayDiscardedCall}.
  */
 final class MarkerRecorder {
   private final HistoryCursor cursor;
@@ -127,6 +128,12 @@ final class MarkerRecorder {
   /** The node parks a run whose required or chosen version the code lacks, and names both. */
   private int selectNewVersion(String changeId, int oldestVersion, int latestVersion) {
     int requiredVersion = cursor.findRequiredVersion(changeId);
+    if (requiredVersion == VersionRules.UNKNOWN) {
+      if (oldestVersion < latestVersion) {
+        cursor.replayDiscardedCall(changeId);
+      }
+      return oldestVersion;
+    }
     int chosenVersion =
         requiredVersion == VersionRules.UNCONSTRAINED
             ? cursor.getTask().getChosenVersionsOrDefault(changeId, VersionRules.UNCONSTRAINED)

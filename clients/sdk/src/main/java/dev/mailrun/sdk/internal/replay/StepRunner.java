@@ -72,21 +72,21 @@ record StepRunner(
                   Failures.describeStep(branch.step().name(), branch.index()));
           throw gate.unwind(cursor.createFailure(cause, true));
         }
-        String stepName = remaining.getFirst().step().name();
+        cursor.matchDiscardedStep(remaining.getFirst().step().name());
         List<StepBranch> batch = selectBatch(remaining, announcedIndexes);
         if (batch.isEmpty()) {
           cursor.awaitPermit(
-              stepName, StepBatch.createRequest(remaining, isCancellable(remaining.getFirst())));
+              StepBatch.createRequest(remaining, isCancellable(remaining.getFirst())));
           continue;
         }
         if (announcedIndexes.isEmpty() && !gate.isStopping()) {
-          if (gate.mustYieldHandler() && cursor.commitBeforeStep(stepName, remaining.size() > 1)) {
+          if (gate.mustYieldHandler() && cursor.commitBeforeStep(remaining.size() > 1)) {
             continue;
           }
           announceAtMostOnceSteps(batch, announcedIndexes);
         }
         // While this handler waits for a commit, another worker may record the steps.
-        if (!cursor.commitBeforeStep(stepName, remaining.size() > 1)) {
+        if (!cursor.commitBeforeStep(remaining.size() > 1)) {
           Throwable error = record(batch, announcedIndexes, outcomes, undecodableSequences);
           if (error != null) {
             return error;

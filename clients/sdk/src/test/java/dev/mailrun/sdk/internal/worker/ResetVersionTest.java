@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
+import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
@@ -15,7 +16,6 @@ import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +57,7 @@ final class ResetVersionTest {
     failRunAndDeploy(0, 1);
 
     harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    resumeUnknownVersion("api", 0);
 
     assertThat(attempts).containsExactly("charge-0", "charge-0");
     assertThat(harness.getResultJson()).isEqualTo("1");
@@ -172,9 +173,6 @@ final class ResetVersionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "Version 0 leads to a step whose name the failure path has too",
-      messagePattern = "the version of the unreached change")
   void unreachedChangeBeforeAStepOfTheFailurePathHasItsLatestVersion() {
     harness.run(
         (context, unused) -> {
@@ -193,9 +191,6 @@ final class ResetVersionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "Only the first operation after a tentative marker is compared",
-      messagePattern = "the attempts after the reset.*but found.*charge-1")
   void stepOfAnotherChangeKeepsTheRunOnTheOldBranch() {
     harness.run((context, unused) -> context.step("charge-0", String.class, step -> charge(0)));
     isOutage = false;
@@ -210,16 +205,63 @@ final class ResetVersionTest {
 
     assertThat(harness.reset(chooseVersion(1)).getCode()).isEqualTo(RESULT_CODE_OK);
 
-    assertThat(attempts).as("the attempts after the reset").doesNotContain("charge-1");
-    if (!isParkedWithUnknownVersion()) {
-      assertThat(attempts).containsExactly("charge-0", "charge-0");
-    }
+    assertThat(attempts).containsExactly("charge-0");
+    resumeUnknownVersion("charge", 0);
+    assertThat(attempts).containsExactly("charge-0", "charge-0");
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "All sends have the same operation hash",
-      messagePattern = "the version of the unreached change.*but was: \"0\"")
+  void newStepBeforeTheCallDoesNotEndTheOldBranch() {
+    harness.run((context, unused) -> context.step("charge-0", String.class, step -> charge(0)));
+    isOutage = false;
+    harness.deploy(
+        (context, unused) -> {
+          context.step("remind", step -> attempts.add("remind"));
+          int version = context.getVersion("api", 1);
+          return context.step("charge-" + version, String.class, step -> charge(version));
+        });
+
+    harness.reset(ResetRun.newBuilder());
+    resumeUnknownVersion("api", 0);
+
+    assertThat(attempts).containsExactly("charge-0", "remind", "charge-0");
+  }
+
+  @Test
+  void unknownVersionLeavesNothingOfVersion0() {
+    harness.run((context, unused) -> context.step("validate", String.class, step -> charge(0)));
+    harness.deploy(
+        (context, unused) -> {
+          context.setStatusValue("screening");
+          int version = context.getVersion("api", 1);
+          context.setLabel("version-" + version, "taken");
+          context.step("ship-" + version, step -> attempts.add("ship-" + version));
+          return version;
+        });
+
+    harness.reset(ResetRun.newBuilder());
+    resumeUnknownVersion("api", 1);
+
+    assertThat(attempts).containsExactly("charge-0", "ship-1");
+    assertThat(harness.describe().getLabelsList()).containsExactly("version-1:taken");
+    assertThat(harness.describe().getCustomStatus().getData().toStringUtf8())
+        .isEqualTo("\"screening\"");
+  }
+
+  @Test
+  void resumeOfARunThatParksOnFailureTakesItsChosenVersion() {
+    harness.deployAll(defineParkingWorkflow(0));
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.send(PAYMENT, "paid");
+    isOutage = false;
+    harness.deployAll(defineParkingWorkflow(1));
+
+    harness.resume(ResumeRun.newBuilder().setChosenVersion(chooseVersion(1).getChosenVersion()));
+
+    assertThat(attempts).containsExactly("charge-0", "charge-1");
+  }
+
+  @Test
   void unreachedChangeBeforeAnotherSendHasItsLatestVersion() {
     Workflow<Integer, Integer> sender =
         (context, unused) -> {
@@ -245,16 +287,11 @@ final class ResetVersionTest {
 
     harness.reset(ResetRun.newBuilder().setForce(true));
 
-    if (!isParkedWithUnknownVersion()) {
-      assertThat(harness.getResultJson()).as("the version of the unreached change").isEqualTo("1");
-    }
+    assertThat(harness.getResultJson()).as("the version of the unreached change").isEqualTo("1");
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "A truncated commit keeps all of its label changes and loses its status value",
-      messagePattern = "the labels and the status value.*but was.*skipped")
-  void rejectedVersionLeavesNoLabelAndKeepsTheStatusValue() {
+  void unreachedChangeLeavesNoLabelOfVersion0AndKeepsTheStatusValue() {
     harness.run(
         (context, unused) -> {
           try {
@@ -277,23 +314,21 @@ final class ResetVersionTest {
 
     harness.reset(ResetRun.newBuilder().setForce(true));
 
-    if (!isParkedWithUnknownVersion()) {
-      assertThat(harness.getResultJson()).isEqualTo("1");
-      RunDescription run = harness.describe();
-      assertThat(
-              tuple(
-                  List.copyOf(run.getLabelsList()), run.getCustomStatus().getData().toStringUtf8()))
-          .as("the labels and the status value")
-          .isEqualTo(tuple(List.of("stage:charged"), "\"charged\""));
-    }
+    assertThat(harness.getResultJson()).isEqualTo("1");
+    RunDescription run = harness.describe();
+    assertThat(
+            tuple(List.copyOf(run.getLabelsList()), run.getCustomStatus().getData().toStringUtf8()))
+        .as("the labels and the status value")
+        .isEqualTo(tuple(List.of("stage:charged"), "\"charged\""));
   }
 
   @Test
-  void changeAfterARemovedStepHasItsLatestVersion() {
+  void changeAfterARemovedStepNeedsAChosenVersion() {
     harness.run((context, unused) -> context.step("validate", String.class, step -> charge(0)));
     harness.deploy((context, unused) -> context.getVersion("later", 1));
 
     harness.reset(ResetRun.newBuilder());
+    resumeUnknownVersion("later", 1);
 
     assertThat(harness.getResultJson()).isEqualTo("1");
   }
@@ -335,10 +370,14 @@ final class ResetVersionTest {
     assertThat(attempts).containsExactly("charge-0", "charge-0", "charge-0");
   }
 
-  private boolean isParkedWithUnknownVersion() {
+  private void resumeUnknownVersion(String changeId, int version) {
     RunDescription run = harness.describe();
-    return run.getStatus() == RunStatus.RUN_STATUS_PARKED
-        && run.getFailure().getType().equals("VersionUnknown");
+    assertThat(run.getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
+    assertThat(run.getFailure().getType()).isEqualTo("VersionUnknown");
+    assertThat(run.getFailure().getMessage()).contains("--choose-version " + changeId + ":");
+    harness.resume(
+        ResumeRun.newBuilder()
+            .setChosenVersion(NamedNumber.newBuilder().setName(changeId).setNumber(version)));
   }
 
   private Workflow<Integer, Integer> createFallbackHandler(int latestVersion) {

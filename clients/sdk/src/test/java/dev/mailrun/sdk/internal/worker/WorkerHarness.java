@@ -84,6 +84,7 @@ final class WorkerHarness implements AutoCloseable {
   void deployAll(WorkflowDefinition<?>... workflows) {
     stopWorker();
     worker = new WorkerCore(loop, node, environment, settings, List.of(workflows));
+    update(unused -> node.deploymentCount++);
     update(unused -> worker.start(() -> {}));
   }
 
@@ -138,7 +139,11 @@ final class WorkerHarness implements AutoCloseable {
   }
 
   void resume() {
-    submit(Command.newBuilder().setRunId(RUN_ID).setResume(ResumeRun.getDefaultInstance()));
+    resume(ResumeRun.newBuilder());
+  }
+
+  void resume(ResumeRun.Builder resume) {
+    submit(Command.newBuilder().setRunId(RUN_ID).setResume(resume));
     waitUntilIdle();
   }
 
