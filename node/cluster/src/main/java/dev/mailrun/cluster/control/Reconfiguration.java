@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.control;
 
+import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.replication.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
@@ -41,12 +42,12 @@ record Reconfiguration(Action action, int nodeId, int otherId) {
     if (!leader.jointVoters().isEmpty() && !isOneRemovalLeft) {
       return leaveJointConfiguration(leader, leaderNodeId, surplus);
     }
-    // An even number of voters needs a larger majority than one fewer, and tolerates no further
-    // failure. So a group grows and shrinks by two if it can. A dead member of desired is about to
-    // be replaced.
+    // A group grows and shrinks by two if it can. A dead member of desired is about to be replaced.
     int voterCount = leader.voters().size();
     boolean growsByTwo =
-        voterCount % 2 == 1 && voterCount + 2 <= Math.min(desired.size(), servingNodeCount);
+        voterCount % 2 == 1
+            && voterCount + 2 <= desired.size()
+            && (voterCount + 2 <= servingNodeCount || !Topology.canGrowByOne(voterCount));
     List<Integer> promotable =
         leader.learners().stream()
             .filter(id -> desired.contains(id) && isCaughtUp(leader, id))

@@ -178,6 +178,14 @@ public final class Topology {
     return isMoving(group) || group.getParentId() != 0;
   }
 
+  /**
+   * Returns whether one more voter leaves a group of {@code voterCount} as available. An even
+   * number needs a larger majority than one fewer. A single voter accepts that for a second copy.
+   */
+  public static boolean canGrowByOne(int voterCount) {
+    return voterCount == 1 || voterCount % 2 == 0;
+  }
+
   public static boolean isMoving(PartitionInfo group) {
     return group.getTargetNodeIdsCount() > 0;
   }

@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.placement;
 
+import dev.mailrun.cluster.map.Topology;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -50,10 +51,12 @@ final class RepairPlanner {
   private void retargetMove(PlannedGroup group) {
     for (PlannedNode member : group.members) {
       boolean blocked = !member.alive || (group.stalled && !group.isInSync(member));
-      if (blocked && (member.lost || member.leaving || group.isNewMember(member))) {
+      if (blocked
+          && group.members.contains(member)
+          && (member.lost || member.leaving || group.isNewMember(member))) {
         Move move = findBestMove(group, member);
         if (move == null && canGrowWithout(group, member)) {
-          layout.replaceMember(group, member, null);
+          dropNewMember(group, member);
         } else {
           startMove(move);
         }
@@ -65,6 +68,18 @@ final class RepairPlanner {
   private static boolean canGrowWithout(PlannedGroup group, PlannedNode member) {
     int addedCount = group.members.size() - group.info.getReplicaNodeIdsCount();
     return group.isNewMember(member) && addedCount > (member.alive ? 1 : 0);
+  }
+
+  /** Also drops the other new member, if the group must not get one alone. */
+  private void dropNewMember(PlannedGroup group, PlannedNode member) {
+    layout.replaceMember(group, member, null);
+    int size = group.info.getReplicaNodeIdsCount();
+    if (group.members.size() == size + 1 && !Topology.canGrowByOne(size)) {
+      group.members.stream()
+          .filter(group::isNewMember)
+          .findFirst()
+          .ifPresent(other -> layout.replaceMember(group, other, null));
+    }
   }
 
   private void repairGroup(PlannedGroup group) {
@@ -82,9 +97,10 @@ final class RepairPlanner {
       shrinkGroup(group, properSize);
     } else if (unwanted == null
         && size % 2 == 1
-        && size + 2 <= Math.min(properSize, layout.listServingNodes().size())) {
+        && size + 2 <= properSize
+        && layout.listServingNodes().stream().filter(node -> node.hasRoomFor(group)).count() >= 2) {
       addTwoMembers(group);
-    } else if (unwanted != null || size < properSize) {
+    } else if (unwanted != null || (size < properSize && Topology.canGrowByOne(size))) {
       startMove(findBestMove(group, unwanted));
     } else {
       fixViolation(group);
@@ -110,10 +126,7 @@ final class RepairPlanner {
     }
   }
 
-  /**
-   * Waits until two destinations are available. An even number of voters needs a larger majority
-   * than one fewer, and tolerates no further failure.
-   */
+  /** Waits until no destination is busy, so that both moves start together. */
   private void addTwoMembers(PlannedGroup group) {
     if (layout.listServingNodes().stream().allMatch(n -> n.hasReported() && !n.isBusyReceiving())) {
       startMove(findBestMove(group, null));

@@ -40,7 +40,7 @@ class ReconfigurationTest {
           1,      2345,     24,      12345,   PROMOTE_TWO_LEARNERS 3 for 5
           1,      2,        '',      12,      PROMOTE_LEARNER 2
           1234,   5,        '',      12345,   PROMOTE_LEARNER 5
-          12345,  67,       7,       1234567, PROMOTE_LEARNER 6
+          12345,  67,       7,       1234567, none
           """)
   void choosesTheNextSafeStep(
       String voters, String learners, String lagging, String desired, String expected) {

@@ -9,7 +9,6 @@ import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +48,6 @@ class RegionPlacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "With fewer than five serving nodes, a group grows by one member",
-      messagePattern = "replica counts")
   void factorIsRaisedBesideADeadNodeWithoutFourVoters() {
     var cluster = new ClusterModel(createNodes(List.of(2, 2, 1)), 3);
     cluster.setDead(1, true);
@@ -61,6 +57,21 @@ class RegionPlacementTest {
 
     assertThat(cluster.map.getPartitionsList().stream().map(PartitionInfo::getReplicaNodeIdsCount))
         .as("replica counts")
+        .doesNotContain(4);
+  }
+
+  @Test
+  void growthByTwoIsCancelledIfOneDestinationDies() {
+    var cluster = new ClusterModel(createNodes(List.of(2, 2, 1)), 3);
+    cluster.map = cluster.map.toBuilder().setReplicationFactor(5).build();
+    ClusterMap growing = cluster.planRound();
+    PartitionInfo group =
+        growing.getPartitionsList().stream().filter(Topology::isMoving).findFirst().orElseThrow();
+    cluster.map = growing;
+    cluster.setDead(Topology.getDesiredNodeIds(group).getLast(), true);
+
+    assertThat(cluster.planRound().getPartitionsList())
+        .extracting(partition -> Topology.getDesiredNodeIds(partition).size())
         .doesNotContain(4);
   }
 
