@@ -71,9 +71,6 @@ class LimitProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "LimitDispatcher.addRun records only the value of a request's first limit",
-      messagePattern = "attempts in 5 s at the raised rate")
   void raisedRateAppliesToABacklogWithAConcurrencyLimit() {
     verifyRaisedRate(StepOptions.DEFAULT.withConcurrencyLimit("carrier", 20));
   }

@@ -90,7 +90,11 @@ final class LimitDispatcher {
     if (queuesByName.containsKey(name) || (countFreeQueues() > 0 && !hasSkippedQueue)) {
       LimitQueue queue = openQueue(name);
       queue.head.addRun(QueuedRun.of(run));
-      queue.recordValue(run, getRequest(run), 0);
+      PermitRequest request = getRequest(run);
+      queue.recordValue(run, request, 0);
+      if (request.getLimitsCount() > 1) {
+        openRateQueue(run, request).announceRate(run, request);
+      }
     } else {
       hasUnknownQueues = true;
       hasSkippedQueue = true;
@@ -104,6 +108,11 @@ final class LimitDispatcher {
   private LimitQueue openQueue(String name) {
     return queuesByName.computeIfAbsent(
         name, _ -> new LimitQueue(this, leadership, name, hasUnknownQueues || isDiscovering));
+  }
+
+  /** Opens the queue of the second limit of {@code request}. */
+  private LimitQueue openRateQueue(RunHandle run, PermitRequest request) {
+    return openQueue(LimitIndex.formatQueueName(request.getLimits(1), run.getWorkflow()));
   }
 
   private static PermitRequest getRequest(RunHandle run) {
@@ -290,8 +299,7 @@ final class LimitDispatcher {
     if (waiter.request.getLimitsCount() == 1) {
       startTask(waiter, requireNonNull(waiter.heldPermits).permit);
     } else {
-      openQueue(LimitIndex.formatQueueName(waiter.request.getLimits(1), waiter.run.getWorkflow()))
-          .addWaiter(waiter);
+      openRateQueue(waiter.run, waiter.request).addWaiter(waiter);
     }
   }
 

@@ -110,6 +110,12 @@ final class LimitQueue {
     requestPoll();
   }
 
+  /** Tells the limit's leader the rate of a run that still waits for its concurrency limit. */
+  void announceRate(RunHandle run, PermitRequest request) {
+    recordValue(run, request, 1);
+    requireNonNull(client).requestValueReport();
+  }
+
   @Nullable LimitStatus findStatus() {
     return client == null ? null : client.getStatus();
   }

@@ -50,6 +50,7 @@ public final class PermitClient {
   private final TreeSet<Long> unansweredSequences = new TreeSet<>();
   private StepLimit limit;
   private long statedAt;
+  private boolean isValueReportDue;
   private LimitStatus status;
   private AcquirePermits lastRequest = AcquirePermits.getDefaultInstance();
   private int spareCount;
@@ -91,6 +92,11 @@ public final class PermitClient {
       limit = statedLimit;
       statedAt = time;
     }
+  }
+
+  /** Makes the recorded value reach the limit's leader, even if no run asks for a permit. */
+  public void requestValueReport() {
+    isValueReportDue = !isPolling() || isOutdated();
   }
 
   public LimitStatus getStatus() {
@@ -183,7 +189,7 @@ public final class PermitClient {
         isPolling()
             ? isOutdated()
             : heldCount > 0 || reportedCount > 0 || isReportDue(waitingCount);
-    if (!queueTimes.isEmpty() || mustReport) {
+    if (!queueTimes.isEmpty() || mustReport || isValueReportDue) {
       sendRequest(queueTimes, waitingCount);
     }
   }
@@ -222,6 +228,7 @@ public final class PermitClient {
             .setRoundTripNanos(timing.roundTripNanos)
             .build();
     reportedCount = heldCount;
+    isValueReportDue = false;
     unansweredSequences.add(sequence);
     lastSendNanos = loop.getNanoTime();
     router.query(
@@ -290,6 +297,7 @@ public final class PermitClient {
   /** Returns whether the limit's leader has nothing more to learn from this requester. */
   public boolean isIdle() {
     return unansweredSequences.isEmpty()
+        && !isValueReportDue
         && spareCount + usedCount + reportedCount == 0
         && lastRequest.getWaitingCount() == 0;
   }
