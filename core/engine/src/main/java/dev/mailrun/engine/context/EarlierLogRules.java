@@ -83,6 +83,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a refusal sets {@code CommandResult.exceeds_quota_alone}. */
+  default boolean marksQuotaRefusals() {
+    return true;
+  }
+
   /** Returns whether the last forward makes a follow-up run runnable even if it is not accepted. */
   default boolean endsForwardingOnRefusal() {
     return true;

@@ -119,19 +119,24 @@ public final class Sends {
     PartitionPolicy policy = context.policy();
     int reservedBytes =
         context.rules().reservesPrecedingBytes() ? Math.max(send.getPrecedingBytes(), 0) : 0;
+    long freeBytes = policy.getRunQuotaBytes() - usedBytes - Mailbox.computeQuotaBytes(send);
     // Child outcomes and forwarded events were already accepted elsewhere.
-    if (usedBytes + reservedBytes + Mailbox.computeQuotaBytes(send) <= policy.getRunQuotaBytes()
+    if (freeBytes >= reservedBytes
         || Mailbox.isChildOutcomeName(send.getName())
         || send.getRemainingForwardCount() > 0) {
       return null;
     }
     return Results.create(
-        RESULT_CODE_QUOTA_EXCEEDED,
-        "The event does not fit: the run uses "
-            + usedBytes
-            + " of its quota of "
-            + policy.getRunQuotaBytes()
-            + " bytes");
+            RESULT_CODE_QUOTA_EXCEEDED,
+            "The event does not fit: the run uses "
+                + usedBytes
+                + " of its quota of "
+                + policy.getRunQuotaBytes()
+                + " bytes")
+        .toBuilder()
+        .setExceedsQuotaAlone(
+            reservedBytes > 0 && freeBytes < 0 && context.rules().marksQuotaRefusals())
+        .build();
   }
 
   private static CommandResult describeDuplicate(

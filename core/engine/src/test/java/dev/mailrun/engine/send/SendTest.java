@@ -156,6 +156,16 @@ class SendTest extends EngineTestBase {
   }
 
   @Test
+  void quotaRefusalStatesWhetherTheSendWouldFitAlone() {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1_000));
+    var send = createSend("a", "r1").setPrecedingBytes(2_000);
+
+    assertThat(run.send(send).getExceedsQuotaAlone()).isFalse();
+    send.getPayloadBuilder().setData(ByteString.copyFrom(new byte[1_000]));
+    assertThat(run.send(send).getExceedsQuotaAlone()).isTrue();
+  }
+
+  @Test
   void quotaRefusesASendBehindOneThatDoesNotFit() {
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(1_000));
 

@@ -74,6 +74,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean marksQuotaRefusals() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean reservesPrecedingBytes() {
     return version >= 2;
   }

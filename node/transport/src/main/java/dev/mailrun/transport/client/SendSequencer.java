@@ -320,9 +320,10 @@ final class SendSequencer {
       for (int index = 0; index < Math.min(results.size(), sendCount - 1); index++) {
         CommandResult result = results.get(index);
         Send send = sends.next();
-        // The quota refuses a following send if an earlier one would not fit.
+        // The quota also refuses a following send that does not fit only beside the earlier ones.
         if (!send.isSettledBy(result)
-            || result.getCode() == ResultCode.RESULT_CODE_QUOTA_EXCEEDED) {
+            || (result.getCode() == ResultCode.RESULT_CODE_QUOTA_EXCEEDED
+                && !result.getExceedsQuotaAlone())) {
           break;
         }
         recordAnswer(send, result);

@@ -17,7 +17,6 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -163,11 +162,12 @@ class SendSequencerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "A following refusal may be due only to the size of an earlier send",
-      messagePattern = "requests")
   void batchForARunAtItsQuotaIsRefusedInFewRequests() {
-    var refusal = CommandResult.newBuilder().setCode(ResultCode.RESULT_CODE_QUOTA_EXCEEDED).build();
+    var refusal =
+        CommandResult.newBuilder()
+            .setCode(ResultCode.RESULT_CODE_QUOTA_EXCEEDED)
+            .setExceedsQuotaAlone(true)
+            .build();
     leader.responder =
         request ->
             Response.newBuilder()
