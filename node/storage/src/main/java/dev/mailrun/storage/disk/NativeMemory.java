@@ -54,8 +54,11 @@ public final class NativeMemory {
     ADDRESS_SPACE.set(BIG_ENDIAN_INT, address, value);
   }
 
-  public static void writeBytes(long address, byte[] source, int offset, int length) {
-    MemorySegment.copy(source, offset, ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, length);
+  /** Returns whether the first {@code length} of {@code bytes} are at {@code address}. */
+  public static boolean hasBytes(long address, byte[] bytes, int length) {
+    MemorySegment expected = MemorySegment.ofArray(bytes);
+    return MemorySegment.mismatch(ADDRESS_SPACE, address, address + length, expected, 0, length)
+        < 0;
   }
 
   /** Frees a result of {@link #allocateZeroed}. */

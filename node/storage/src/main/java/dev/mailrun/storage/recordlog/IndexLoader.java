@@ -3,7 +3,9 @@ package dev.mailrun.storage.recordlog;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -11,9 +13,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills an empty index from the summaries of the recovered segments. It reads them twice, which
- * costs less than growing the tables. It buffers the entries by group of shards, because adding
- * them in the order of the log takes several cache misses each.
+ * Fills an empty index from the summaries of the recovered segments. It reads those with runs
+ * twice, which costs less than growing their tables. The size of the items' tables does not follow
+ * from a count, so the first pass loads the items. It buffers the entries by group of shards,
+ * because adding them in the order of the log takes several cache misses each.
  */
 final class IndexLoader {
   private static final int SHARDS_PER_GROUP = 128;
@@ -35,6 +38,7 @@ final class IndexLoader {
   private final ByteBuffer summaryBuffer;
 
   private final int[] bytesByShard = new int[LogKeys.SHARD_COUNT];
+  private final Set<RecordSegment> runSegments = new LinkedHashSet<>();
 
   private IndexLoader(
       RecordIndex index, List<Object> groupLocks, Collection<RecordSegment> segments) {
@@ -42,6 +46,7 @@ final class IndexLoader {
     this.index = index;
     this.segments = segments;
     Arrays.setAll(keysByLength, byte[]::new);
+    Arrays.fill(buffers, ByteBuffer.allocate(0));
     summaryBuffer =
         ByteBuffer.allocate(
             segments.stream().mapToInt(RecordSegment::getSummaryBytes).max().orElse(0));
@@ -66,14 +71,14 @@ final class IndexLoader {
                             .filter(segment -> segment.id % threadCount == thread)
                             .toList()))
             .toList();
-    runInParallel(loaders, IndexLoader::countEntries);
+    runInParallel(loaders, IndexLoader::loadItemsAndCountRuns);
     int[] totalBytesByShard = new int[LogKeys.SHARD_COUNT];
     for (IndexLoader loader : loaders) {
       Arrays.setAll(
           totalBytesByShard, shard -> totalBytesByShard[shard] + loader.bytesByShard[shard]);
     }
     index.reserveTables(totalBytesByShard);
-    runInParallel(loaders, IndexLoader::loadEntries);
+    runInParallel(loaders, IndexLoader::loadRuns);
     index.finishLoading();
   }
 
@@ -95,41 +100,47 @@ final class IndexLoader {
     }
   }
 
-  private void loadEntries() {
+  private void loadItemsAndCountRuns() {
     for (RecordSegment segment : segments) {
       segment.forEachLiveEntry(
           summaryBuffer,
           (entries, offset) -> {
             RecordEntry entry = readEntry(entries, offset);
             segment.countEntry(entry, 1);
-            bufferEntry(entries, offset);
+            int shard = readShard(entries, offset);
+            if (LogKeys.isRunShard(shard)) {
+              bytesByShard[shard] += RunShardIndex.computeEntryBytes(entry.key().length);
+              runSegments.add(segment);
+            } else {
+              bufferEntry(entries, offset);
+            }
+          });
+    }
+  }
+
+  private void loadRuns() {
+    for (RecordSegment segment : runSegments) {
+      segment.forEachLiveEntry(
+          summaryBuffer,
+          (entries, offset) -> {
+            if (LogKeys.isRunShard(readShard(entries, offset))) {
+              bufferEntry(entries, offset);
+            }
           });
     }
     IntStream.range(0, GROUP_COUNT).forEach(this::drainBuffer);
   }
 
-  private void countEntries() {
-    for (RecordSegment segment : segments) {
-      segment.forEachLiveEntry(
-          summaryBuffer,
-          (entries, offset) ->
-              bytesByShard[readShard(entries, offset)] +=
-                  ShardIndex.readEntryBytes(entries, offset));
-    }
-
-    for (int group = 0; group < buffers.length; group++) {
-      long groupBytes =
-          Arrays.stream(bytesByShard, group * SHARDS_PER_GROUP, (group + 1) * SHARDS_PER_GROUP)
-              .asLongStream()
-              .sum();
-      buffers[group] = ByteBuffer.allocate((int) Math.min(groupBytes, MAX_BUFFER_BYTES));
-    }
-  }
-
   private void bufferEntry(ByteBuffer entries, int offset) {
     int group = readShard(entries, offset) / SHARDS_PER_GROUP;
-    ByteBuffer buffer = buffers[group];
     int sizeBytes = RecordEntry.readEncodedBytes(entries, offset);
+    if (sizeBytes > buffers[group].remaining()) {
+      int capacityBytes = Math.min(4 * (buffers[group].capacity() + sizeBytes), MAX_BUFFER_BYTES);
+      if (capacityBytes > buffers[group].capacity()) {
+        buffers[group] = ByteBuffer.allocate(capacityBytes).put(buffers[group].flip());
+      }
+    }
+    ByteBuffer buffer = buffers[group];
     if (sizeBytes > buffer.remaining()) {
       drainBuffer(group);
     }
@@ -144,16 +155,16 @@ final class IndexLoader {
       for (int offset = 0;
           offset < buffer.position();
           offset += RecordEntry.readEncodedBytes(buffer, offset)) {
-        index.loadEntry(readShard(buffer, offset), readEntry(buffer, offset), buffer, offset);
+        index.loadEntry(readEntry(buffer, offset));
       }
     }
     buffer.clear();
   }
 
-  /** Returns an entry whose key has the right length and shard, and otherwise zeros. */
+  /** Returns an entry whose key is valid until the next call. */
   private RecordEntry readEntry(ByteBuffer entries, int offset) {
     byte[] key = keysByLength[entries.getChar(offset + RecordEntry.KEY_LENGTH_OFFSET)];
-    entries.get(offset + RecordEntry.KEY_OFFSET, key, 0, Character.BYTES);
+    entries.get(offset + RecordEntry.KEY_OFFSET, key);
     return RecordEntry.readFrom(entries, offset, key);
   }
 

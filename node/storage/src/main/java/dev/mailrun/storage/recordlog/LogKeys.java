@@ -40,6 +40,10 @@ final class LogKeys {
     return StoreKeys.decodeSlot(logKey);
   }
 
+  static boolean isRunShard(int shard) {
+    return shard < Slots.COUNT;
+  }
+
   /** Returns whether the log can hold rows of {@code table}, as records or in their entries. */
   static boolean hasRowsOf(Table table) {
     return TABLES.contains(table) || IndexKeyCodec.canPack(table);

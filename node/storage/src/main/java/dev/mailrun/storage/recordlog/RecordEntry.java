@@ -5,8 +5,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Describes one record of the log: a version of a run record or of a large item. The same encoding
- * precedes the record in its segment, and is an element of the segment's summary and of a {@link
- * ShardIndex}.
+ * precedes the record in its segment, and is an element of the segment's summary.
  *
  * @param key see {@link LogKeys}
  * @param location see {@link #encodeLocation}
@@ -79,12 +78,16 @@ record RecordEntry(byte[] key, int segmentId, long location, long listingKey, lo
   }
 
   void writeTo(ByteBuffer buffer, int offset) {
+    writeWithoutKey(buffer, offset);
+    buffer.putChar(offset + KEY_LENGTH_OFFSET, (char) key.length);
+    buffer.put(offset + KEY_OFFSET, key);
+  }
+
+  void writeWithoutKey(ByteBuffer buffer, int offset) {
     buffer.putInt(offset, segmentId);
     buffer.putLong(offset + LOCATION_OFFSET, location);
     buffer.putLong(offset + LISTING_KEY_OFFSET, listingKey);
     buffer.putLong(offset + DUE_KEY_OFFSET, dueKey);
-    buffer.putChar(offset + KEY_LENGTH_OFFSET, (char) key.length);
-    buffer.put(offset + KEY_OFFSET, key);
   }
 
   int getEncodedBytes() {

@@ -6,7 +6,6 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.lang.ref.Cleaner;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -99,29 +98,29 @@ final class RecordIndex implements AutoCloseable {
     return table == null ? List.of() : table.listEntries(Table.RUNS);
   }
 
-  /** Creates the tables for {@link #loadEntry}. */
+  /** Makes room for {@link #loadEntry}. */
   void reserveTables(int[] entryBytesByShard) {
     for (int shard = 0; shard < entryBytesByShard.length; shard++) {
       if (entryBytesByShard[shard] > 0) {
         getOrCreateTable(shard).rebuildTable(entryBytesByShard[shard]);
-        entryBytes += entryBytesByShard[shard];
       }
     }
   }
 
   /**
-   * Adds a reserved entry, which {@code encoded} has at {@code offset}. Calls for different shards
+   * Adds an entry during a recovery, and does not keep its key's array. Calls for different shards
    * may run concurrently.
    */
-  void loadEntry(int shard, RecordEntry entry, ByteBuffer encoded, int offset) {
-    requireNonNull(tables.get(shard)).appendEntry(entry, encoded, offset);
+  void loadEntry(RecordEntry entry) {
+    int shard = LogKeys.decodeShard(entry.key());
+    getOrCreateTable(shard).addEntry(entry);
+    storedBytesBySlot.addAndGet(shard % Slots.COUNT, entry.getStoredBytes());
   }
 
   /** Follows the last {@link #loadEntry}. */
   void finishLoading() {
     for (int shard : listUsedShards(SlotRange.ALL)) {
-      storedBytesBySlot.addAndGet(
-          shard % Slots.COUNT, requireNonNull(tables.get(shard)).getStoredBytes());
+      entryBytes += getEntryBytes(shard);
     }
   }
 
@@ -129,7 +128,9 @@ final class RecordIndex implements AutoCloseable {
   void replaceEntry(byte[] key, @Nullable RecordEntry entry) {
     ShardIndex table = getOrCreateTable(LogKeys.decodeShard(key));
     synchronized (table) {
+      entryBytes -= table.getEntryBytes();
       RecordEntry previous = table.replaceEntry(key, entry);
+      entryBytes += table.getEntryBytes();
       countEntry(previous, -1);
       countEntry(entry, 1);
       for (Snapshot snapshot : snapshots) {
@@ -183,7 +184,7 @@ final class RecordIndex implements AutoCloseable {
   private ShardIndex getOrCreateTable(int shard) {
     ShardIndex table = tables.get(shard);
     if (table == null) {
-      table = new ShardIndex(hashSeed);
+      table = ShardIndex.create(shard, hashSeed);
       tables.set(shard, table);
       synchronized (usedShards) {
         usedShards.set(shard);
@@ -197,7 +198,6 @@ final class RecordIndex implements AutoCloseable {
       int slot = LogKeys.decodeShard(entry.key()) % Slots.COUNT;
       storedBytesBySlot.setOpaque(
           slot, storedBytesBySlot.getPlain(slot) + sign * entry.getStoredBytes());
-      entryBytes += sign * ShardIndex.computeEntryBytes(entry);
     }
   }
 
@@ -295,7 +295,8 @@ final class RecordIndex implements AutoCloseable {
       if (!isReadable(shard)) {
         return;
       }
-      ShardIndex undoTable = undoTables.computeIfAbsent(shard, _ -> new ShardIndex(hashSeed));
+      ShardIndex undoTable =
+          undoTables.computeIfAbsent(shard, _ -> ShardIndex.create(shard, hashSeed));
       RecordEntry original = undoTable.findEntry(key);
       if (original == null) {
         undoTable.replaceEntry(key, previous == null ? createAbsentEntry(key) : previous);

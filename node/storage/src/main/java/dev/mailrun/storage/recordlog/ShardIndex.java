@@ -4,7 +4,6 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.storage.disk.NativeMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import net.jpountz.xxhash.XXHash32;
@@ -14,19 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A hash table of the {@link RecordEntry entries} of one shard, outside the heap. Not thread-safe.
  *
- * <p>Its memory holds the encoded entries, each before the hash of its key, and then buckets with
- * linear probing. A bucket has an entry's offset and some bits of its hash. A removed entry keeps
- * its bucket, with a location of 0, until the table is rebuilt.
+ * <p>Its memory holds cells, and then buckets with linear probing. A cell is the hash of a key, its
+ * length, the key, and a value in which a subclass encodes one or more entries. A bucket has a
+ * cell's offset and some bits of its hash. A removed cell becomes a gap, which has its negated size
+ * in place of the key's length, and keeps its bucket until the table is rebuilt.
  */
-final class ShardIndex {
+abstract sealed class ShardIndex permits RunShardIndex, ItemShardIndex {
   private static final XXHash32 HASH = XXHashFactory.safeInstance().hash32();
-  private static final int HASH_BYTES = Integer.BYTES;
-  private static final int TYPICAL_ENTRY_BYTES = 48;
+  private static final int LENGTH_OFFSET = Integer.BYTES;
+  private static final int KEY_OFFSET = LENGTH_OFFSET + Short.BYTES;
+  private static final int TYPICAL_CELL_BYTES = 48;
   private static final int OFFSET_BITS = 26;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
-
-  /** The load factor is at most 0.75, because an entry with its hash has at least 36 bytes. */
-  private static final int CAPACITY_BYTES_PER_BUCKET = 27;
 
   private final int hashSeed;
 
@@ -34,88 +32,67 @@ final class ShardIndex {
   private long address;
 
   private int capacityBytes;
+  private int bucketCount;
   private int endOffset;
 
-  /** Later entries get their buckets at the next lookup, so a recovery only appends. */
+  /** Later cells get their buckets at the next lookup, so a recovery only appends. */
   private int hashedEndOffset;
 
   private int entryBytes;
-  private long storedBytes;
-  private int timerCount;
-  private int retentionCount;
 
   ShardIndex(int hashSeed) {
     this.hashSeed = hashSeed;
   }
 
+  static ShardIndex create(int shard, int hashSeed) {
+    return LogKeys.isRunShard(shard) ? new RunShardIndex(hashSeed) : new ItemShardIndex(hashSeed);
+  }
+
+  /** Returns the hash that all keys of one cell have. */
   static int computeHash(byte[] key, int hashSeed) {
-    return HASH.hash(key, 0, key.length, hashSeed);
+    return HASH.hash(key, 0, key.length - 1, hashSeed + getLastCellByte(key));
   }
 
-  static int computeEntryBytes(RecordEntry entry) {
-    return entry.getEncodedBytes() + HASH_BYTES;
+  static int computeCellBytes(int keyBytes, int valueBytes) {
+    return KEY_OFFSET + keyBytes + valueBytes;
   }
 
-  static int readEntryBytes(ByteBuffer encoded, int offset) {
-    return RecordEntry.readEncodedBytes(encoded, offset) + HASH_BYTES;
-  }
-
-  int getEntryBytes() {
+  /** Returns the size of all cells. */
+  final int getEntryBytes() {
     return entryBytes;
   }
 
-  /** Returns the size of the entries' records in the log. */
-  long getStoredBytes() {
-    return storedBytes;
-  }
-
-  @Nullable RecordEntry findEntry(byte[] key) {
-    ByteBuffer bytes = getBytes();
-    return readEntry(bytes, findOffset(bytes, key), key);
-  }
+  abstract @Nullable RecordEntry findEntry(byte[] key);
 
   /** Sets the entry of {@code key}, or removes it if {@code entry} is null. Returns the old one. */
-  @Nullable RecordEntry replaceEntry(byte[] key, @Nullable RecordEntry entry) {
+  abstract @Nullable RecordEntry replaceEntry(byte[] key, @Nullable RecordEntry entry);
+
+  /** Adds an entry whose key the table does not have. It does not keep the key's array. */
+  abstract void addEntry(RecordEntry entry);
+
+  /** Returns the entries with a packed row of {@code table}, or all if it has no such rows. */
+  List<RecordEntry> listEntries(Table table) {
+    List<RecordEntry> entries = new ArrayList<>();
     ByteBuffer bytes = getBytes();
-    int offset = findOffset(bytes, key);
-    RecordEntry previous = readEntry(bytes, offset, key);
-    if (previous != null) {
-      countEntry(previous, -1);
-      bytes.putLong(offset + RecordEntry.LOCATION_OFFSET, 0);
-    }
-    if (entry == null) {
-      if (entryBytes < capacityBytes / 2) {
-        rebuildTable(entryBytes);
+    for (int offset = 0; offset < endOffset; offset = findNextOffset(bytes, offset)) {
+      if (isCell(bytes, offset)) {
+        collectEntries(bytes, offset, table, entries);
       }
-    } else if (offset < 0) {
-      ByteBuffer encoded = ByteBuffer.allocate(entry.getEncodedBytes());
-      entry.writeTo(encoded, 0);
-      appendEntry(entry, encoded, 0);
-      addMissingBuckets(getBytes());
-    } else {
-      entry.writeTo(bytes, offset);
-      countEntry(entry, 1);
     }
-    return previous;
+    return entries;
   }
 
-  /** Adds an entry whose key the table has never had. {@code encoded} has it at {@code offset}. */
-  @SuppressWarnings("ByteBufferBackingArray")
-  void appendEntry(RecordEntry entry, ByteBuffer encoded, int offset) {
-    int sizeBytes = computeEntryBytes(entry);
-    if (endOffset + sizeBytes > capacityBytes) {
-      rebuildTable(entryBytes + sizeBytes);
-    }
-    NativeMemory.writeBytes(address + endOffset, encoded.array(), offset, entry.getEncodedBytes());
-    endOffset += sizeBytes;
-    int hash =
-        HASH.hash(encoded.array(), offset + RecordEntry.KEY_OFFSET, entry.key().length, hashSeed);
-    NativeMemory.writeInt(address + endOffset - HASH_BYTES, hash);
-    countEntry(entry, 1);
-  }
+  /** Adds the results of {@link #listEntries} in the cell at {@code offset} to {@code entries}. */
+  abstract void collectEntries(
+      ByteBuffer bytes, int offset, Table table, List<RecordEntry> entries);
 
-  /** Returns about where a lookup of {@code hash} most likely finds its entry. */
-  int guessOffset(int hash) {
+  abstract int readValueBytes(ByteBuffer bytes, int valueOffset);
+
+  /** Returns less than the size of the smallest cell, so that some bucket is always empty. */
+  abstract int getCapacityBytesPerBucket();
+
+  /** Returns about where a lookup of {@code hash} most likely finds its cell. */
+  final int guessOffset(int hash) {
     if (endOffset == 0) {
       return 0;
     }
@@ -127,75 +104,38 @@ final class ShardIndex {
     return (first ^ ((first ^ second) & mismatchMask)) & OFFSET_MASK;
   }
 
-  /** Loads the entry at a result of {@link #guessOffset} into the processor's cache. */
-  int touchEntry(int offset) {
+  /** Loads the cell at a result of {@link #guessOffset} into the processor's cache. */
+  final int touchEntry(int offset) {
     return endOffset == 0
         ? 0
         : NativeMemory.readInt(address + offset)
-            + NativeMemory.readInt(address + Math.min(offset + TYPICAL_ENTRY_BYTES, capacityBytes));
-  }
-
-  /** Returns the entries with a packed row of {@code table}, or all if it has no such rows. */
-  List<RecordEntry> listEntries(Table table) {
-    List<RecordEntry> entries = new ArrayList<>();
-    if ((table == Table.TIMERS && timerCount == 0)
-        || (table == Table.RETENTION && retentionCount == 0)) {
-      return entries;
-    }
-    ByteBuffer bytes = getBytes();
-    int field =
-        table == Table.LISTING ? RecordEntry.LISTING_KEY_OFFSET : RecordEntry.DUE_KEY_OFFSET;
-    for (int offset = 0; offset < endOffset; offset = findNextOffset(bytes, offset)) {
-      if (isPresent(bytes, offset)
-          && (!IndexKeyCodec.canPack(table)
-              || IndexKeyCodec.isKeyOf(table, bytes.getLong(offset + field)))) {
-        entries.add(RecordEntry.readFrom(bytes, offset));
-      }
-    }
-    return entries;
+            + NativeMemory.readInt(address + Math.min(offset + TYPICAL_CELL_BYTES, capacityBytes));
   }
 
   /** Removes all entries, and frees the memory. */
-  void clearTable() {
+  final void clearTable() {
     endOffset = 0;
     entryBytes = 0;
-    storedBytes = 0;
-    timerCount = 0;
-    retentionCount = 0;
     rebuildTable(0);
   }
 
-  private ByteBuffer getBytes() {
-    return NativeMemory.createView(address, computeMemoryBytes(capacityBytes));
+  /** Returns a view that is valid until a cell is appended or removed. */
+  final ByteBuffer getBytes() {
+    return NativeMemory.createView(address, capacityBytes + bucketCount * Integer.BYTES);
   }
 
-  private static int computeMemoryBytes(int capacityBytes) {
-    return capacityBytes + Math.ceilDiv(capacityBytes, CAPACITY_BYTES_PER_BUCKET) * Integer.BYTES;
+  static int getValueOffset(ByteBuffer bytes, int offset) {
+    return offset + KEY_OFFSET + bytes.getShort(offset + LENGTH_OFFSET);
   }
 
-  private void countEntry(RecordEntry entry, int sign) {
-    entryBytes += sign * computeEntryBytes(entry);
-    storedBytes += (long) sign * entry.getStoredBytes();
-    timerCount += IndexKeyCodec.isKeyOf(Table.TIMERS, entry.dueKey()) ? sign : 0;
-    retentionCount += IndexKeyCodec.isKeyOf(Table.RETENTION, entry.dueKey()) ? sign : 0;
+  static byte[] readKey(ByteBuffer bytes, int offset) {
+    byte[] key = new byte[bytes.getShort(offset + LENGTH_OFFSET)];
+    bytes.get(offset + KEY_OFFSET, key);
+    return key;
   }
 
-  private static @Nullable RecordEntry readEntry(ByteBuffer bytes, int offset, byte[] key) {
-    return offset >= 0 && isPresent(bytes, offset)
-        ? RecordEntry.readFrom(bytes, offset, key)
-        : null;
-  }
-
-  private static boolean isPresent(ByteBuffer bytes, int offset) {
-    return bytes.getLong(offset + RecordEntry.LOCATION_OFFSET) != 0;
-  }
-
-  private static int findNextOffset(ByteBuffer bytes, int offset) {
-    return offset + readEntryBytes(bytes, offset);
-  }
-
-  /** Returns the offset of the present or removed entry of {@code key}, or -1. */
-  private int findOffset(ByteBuffer bytes, byte[] key) {
+  /** Returns the offset of the cell of {@code key}, or -1. */
+  final int findOffset(ByteBuffer bytes, byte[] key) {
     if (endOffset == 0) {
       return -1;
     }
@@ -204,19 +144,100 @@ final class ShardIndex {
     for (int bucket = findFirstBucket(hash); ; bucket = findNextBucket(bucket)) {
       int value = bytes.getInt(bucket);
       int offset = (value & OFFSET_MASK) - 1;
-      if (value == 0
-          || (value == encodeBucket(hash, offset)
-              && Arrays.equals(RecordEntry.readKey(bytes, offset), key))) {
+      if (value == 0 || (value == encodeBucket(hash, offset) && hasKey(bytes, offset, key))) {
         return offset;
       }
     }
+  }
+
+  /** Adds a cell for a {@code key} that has none, and returns the offset of its unwritten value. */
+  final int appendCell(byte[] key, int valueBytes) {
+    int sizeBytes = computeCellBytes(key.length, valueBytes);
+    if (endOffset + sizeBytes > capacityBytes) {
+      rebuildTable(entryBytes + sizeBytes);
+    }
+    int valueOffset = endOffset + KEY_OFFSET + key.length;
+    getBytes()
+        .putInt(endOffset, computeHash(key, hashSeed))
+        .putShort(endOffset + LENGTH_OFFSET, (short) key.length)
+        .put(endOffset + KEY_OFFSET, key)
+        .put(valueOffset - 1, getLastCellByte(key));
+    endOffset += sizeBytes;
+    entryBytes += sizeBytes;
+    return valueOffset;
+  }
+
+  final void removeCell(ByteBuffer bytes, int offset) {
+    addGap(bytes, offset, findNextOffset(bytes, offset) - offset);
+    if (entryBytes < capacityBytes / 2) {
+      rebuildTable(entryBytes);
+    }
+  }
+
+  /** Frees a cell or its end, which has at least the size of a cell's header. */
+  final void addGap(ByteBuffer bytes, int offset, int sizeBytes) {
+    bytes.putShort(offset + LENGTH_OFFSET, (short) -sizeBytes);
+    entryBytes -= sizeBytes;
+  }
+
+  /** Moves the cells to new memory with room for a fifth more than {@code minBytes}. */
+  final void rebuildTable(int minBytes) {
+    int newCapacityBytes = Math.ceilDiv(minBytes + minBytes / 5, Integer.BYTES) * Integer.BYTES;
+    int newBucketCount =
+        Math.ceilDiv(
+            Objects.checkIndex(newCapacityBytes, OFFSET_MASK), getCapacityBytesPerBucket());
+    int newMemoryBytes = newCapacityBytes + newBucketCount * Integer.BYTES;
+    long newAddress = NativeMemory.allocateZeroed(newMemoryBytes);
+    ByteBuffer newBytes = NativeMemory.createView(newAddress, newMemoryBytes);
+    ByteBuffer bytes = getBytes();
+    int newEndOffset = 0;
+    for (int start = 0; start < endOffset; ) {
+      boolean isRestPresent = endOffset - start == entryBytes - newEndOffset;
+      int end = isRestPresent ? endOffset : start;
+      while (end < endOffset && isCell(bytes, end)) {
+        end = findNextOffset(bytes, end);
+      }
+      newBytes.put(newEndOffset, bytes, start, end - start);
+      newEndOffset += end - start;
+      start = end < endOffset ? findNextOffset(bytes, end) : end;
+    }
+    NativeMemory.freeMemory(address);
+    address = newAddress;
+    capacityBytes = newCapacityBytes;
+    bucketCount = newBucketCount;
+    endOffset = newEndOffset;
+    hashedEndOffset = 0;
+  }
+
+  /** Returns the last byte of the key in the cell of {@code key}. */
+  private static byte getLastCellByte(byte[] key) {
+    int indexInCell =
+        LogKeys.isRunShard(LogKeys.decodeShard(key)) ? 0 : ItemShardIndex.getIndexInCell(key);
+    return (byte) (key[key.length - 1] - indexInCell);
+  }
+
+  private boolean hasKey(ByteBuffer bytes, int offset, byte[] key) {
+    int lastIndex = key.length - 1;
+    return bytes.getShort(offset + LENGTH_OFFSET) == key.length
+        && bytes.get(offset + KEY_OFFSET + lastIndex) == getLastCellByte(key)
+        && NativeMemory.hasBytes(address + offset + KEY_OFFSET, key, lastIndex);
+  }
+
+  private static boolean isCell(ByteBuffer bytes, int offset) {
+    return bytes.getShort(offset + LENGTH_OFFSET) > 0;
+  }
+
+  private int findNextOffset(ByteBuffer bytes, int offset) {
+    int length = bytes.getShort(offset + LENGTH_OFFSET);
+    int valueOffset = offset + KEY_OFFSET + length;
+    return length < 0 ? offset - length : valueOffset + readValueBytes(bytes, valueOffset);
   }
 
   private void addMissingBuckets(ByteBuffer bytes) {
     while (hashedEndOffset < endOffset) {
       int offset = hashedEndOffset;
       hashedEndOffset = findNextOffset(bytes, offset);
-      int hash = bytes.getInt(hashedEndOffset - HASH_BYTES);
+      int hash = bytes.getInt(offset);
       int bucket = findFirstBucket(hash);
       while (bytes.getInt(bucket) != 0) {
         bucket = findNextBucket(bucket);
@@ -230,38 +251,12 @@ final class ShardIndex {
   }
 
   private int findFirstBucket(int hash) {
-    int bucketCount = Math.ceilDiv(capacityBytes, CAPACITY_BYTES_PER_BUCKET);
     int bucketIndex = (int) ((Integer.toUnsignedLong(hash) * bucketCount) >>> Integer.SIZE);
     return capacityBytes + bucketIndex * Integer.BYTES;
   }
 
   private int findNextBucket(int bucket) {
     int nextBucket = bucket + Integer.BYTES;
-    return nextBucket == computeMemoryBytes(capacityBytes) ? capacityBytes : nextBucket;
-  }
-
-  /** Moves the present entries to new memory with room for a fifth more than {@code minBytes}. */
-  void rebuildTable(int minBytes) {
-    int newCapacityBytes = Math.ceilDiv(minBytes + minBytes / 5, Integer.BYTES) * Integer.BYTES;
-    int newMemoryBytes = computeMemoryBytes(Objects.checkIndex(newCapacityBytes, OFFSET_MASK));
-    long newAddress = NativeMemory.allocateZeroed(newMemoryBytes);
-    ByteBuffer newBytes = NativeMemory.createView(newAddress, newMemoryBytes);
-    ByteBuffer bytes = getBytes();
-    int newEndOffset = 0;
-    for (int start = 0; start < endOffset; ) {
-      boolean isRestPresent = endOffset - start == entryBytes - newEndOffset;
-      int end = isRestPresent ? endOffset : start;
-      while (end < endOffset && isPresent(bytes, end)) {
-        end = findNextOffset(bytes, end);
-      }
-      newBytes.put(newEndOffset, bytes, start, end - start);
-      newEndOffset += end - start;
-      start = end < endOffset ? findNextOffset(bytes, end) : end;
-    }
-    NativeMemory.freeMemory(address);
-    address = newAddress;
-    capacityBytes = newCapacityBytes;
-    endOffset = newEndOffset;
-    hashedEndOffset = 0;
+    return nextBucket == capacityBytes + bucketCount * Integer.BYTES ? capacityBytes : nextBucket;
   }
 }
