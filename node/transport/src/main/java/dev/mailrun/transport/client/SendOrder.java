@@ -122,6 +122,10 @@ public final class SendOrder {
       Failure block = blocks.get(key);
       if (block != null && !endsBlock(ticket, block.ticket(), nowNanos)) {
         ticket.refusal = block.refusalBehind();
+        if (isPipelined) {
+          // The caller's next send may come from another thread.
+          addBlock(new BlockKey(ticket.runId, ALL_THREADS), block);
+        }
         recordRefusalBehind(ticket, block.refusalBehind());
         return ticket;
       }

@@ -322,6 +322,23 @@ class SendSequencerTest {
     assertThat(acceptedIndexes).containsExactly(0, 1, 2);
   }
 
+  @Test
+  void sendThatTheBlockOfASkippedSendRefusesIsNotOvertakenOnAnotherThread() throws Exception {
+    failFirstSend();
+    submitOnAnotherThread(1);
+    submitOnAnotherThread(1);
+
+    submitSends("run", 2, 3);
+    submitOnAnotherThread(3);
+    submitOnAnotherThread(2);
+    submitSends("run", 3, 4);
+    cluster.advanceMillis(200);
+    submitSends("run", 3, 5);
+    cluster.advanceMillis(10);
+
+    assertThat(acceptedIndexes.stream().distinct()).containsExactly(1, 2, 3, 4);
+  }
+
   private void submitOnAnotherThread(int index) throws InterruptedException {
     Thread.ofPlatform().start(() -> submitSends("run", index, index + 1)).join();
     cluster.advanceMillis(200);
