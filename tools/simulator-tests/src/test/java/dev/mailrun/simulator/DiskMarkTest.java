@@ -218,6 +218,25 @@ class DiskMarkTest {
   }
 
   @Test
+  void commandAlsoConfirmsTheDisksThatAreStillVerifying() {
+    simulation.cluster.getWorkers().forEach(SimulatedWorker::losePower);
+    nodes.forEach(SimulatedNode::losePower);
+    List<SimulatedNode> returningNodes = nodes.subList(0, 2);
+    returningNodes.forEach(SimulatedNode::start);
+    runSeconds(1);
+
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getConfirmDisksBuilder();
+    simulation.cluster.executeAdminRequest(node, request.build(), _ -> {});
+    simulation.scheduler.runFor(Duration.ofMillis(200));
+    assertThat(returningNodes)
+        .allMatch(next -> next.getMember().getDiskState() == DiskState.DISK_STATE_VERIFYING);
+    runSeconds(10);
+
+    assertThat(returningNodes).allMatch(SimulatedNode::isReady);
+  }
+
+  @Test
   void readinessOfTheFirstRestartedNodeNamesTheMissingMajority() {
     nodes.forEach(SimulatedNode::kill);
     node.start();

@@ -161,7 +161,8 @@ public final class ClusterCommand {
       name = "confirm-disks",
       description = "Confirm that no volume or machine of the running nodes was restored.",
       footer =
-          "%nEvery disk in the state 'unconfirmed' then counts toward a majority. If a node runs on"
+          "%nEvery disk in the state 'unconfirmed' then counts toward a majority, and one that is"
+              + " 'verifying' does after disk-verification-timeout. If a node runs on"
               + " a snapshot after which it has served, acknowledged sends would be lost.")
   static final class ConfirmDisks extends StatusCommand {
     @Override

@@ -47,6 +47,7 @@ public final class DiskVerifier {
   private boolean timedOut;
   private boolean peerProbeFailing;
   private boolean awaitingBackupMark;
+  private boolean hasDeferredConfirmation;
   private long lateMarkCount;
 
   DiskVerifier(HostContext context, GroupTable groups) {
@@ -91,6 +92,7 @@ public final class DiskVerifier {
     return getDiskState() != DiskState.DISK_STATE_LOST;
   }
 
+  /** A disk that is still waiting for contradictions is confirmed at the end of that wait. */
   void confirmRemount() {
     if (streamReplicas().anyMatch(g -> getDiskState(g) == DiskState.DISK_STATE_UNCONFIRMED)) {
       LOG.info("The operator has confirmed that node {} was not restored", context.nodeId);
@@ -98,6 +100,8 @@ public final class DiskVerifier {
       updateAwaitingEvidence();
       context.requestTurn();
     }
+    hasDeferredConfirmation =
+        streamReplicas().anyMatch(g -> getDiskState(g) == DiskState.DISK_STATE_VERIFYING);
   }
 
   /** Returns the marks that clients should hold, by node ID. */
@@ -187,6 +191,9 @@ public final class DiskVerifier {
       if (timedOut) {
         endVerificationIfDecided();
       }
+    }
+    if (hasDeferredConfirmation) {
+      confirmRemount();
     }
     if (verification.isRolledBack() && streamReplicas().noneMatch(g -> g.durable.isSuspect())) {
       verification.setRolledBack(false);
