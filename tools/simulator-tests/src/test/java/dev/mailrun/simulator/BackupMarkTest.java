@@ -104,6 +104,21 @@ class BackupMarkTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void locationThatIsMountedLateStopsTheRestoredMachines(int delaySeconds) {
+    restoreAllMachines();
+    Runnable mount = store.hideObjects();
+    nodes.forEach(SimulatedNode::start);
+    runSeconds(delaySeconds);
+
+    mount.run();
+    runSeconds(15);
+
+    assertThat(nodes)
+        .allMatch(node -> node.getMember().getDiskState() == DiskState.DISK_STATE_LOST);
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {0, 1})
   void intactMachinesServeWhetherOrNotTheLocationAnswers(double failureProbability) {
     store.setFailureProbability(failureProbability);

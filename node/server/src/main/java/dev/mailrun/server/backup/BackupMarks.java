@@ -17,7 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps this node's mark in the backup location, which outlives a restore of all machines. The node
  * replaces the mark after each backup, so a disk that is older than the newest backup contradicts
- * it. A process reads the stored mark before it replaces it. Confined to the loop.
+ * it. A process reads the stored mark before it replaces it. An empty mount point looks like a
+ * location without marks, so the reads go on until one finds the mark of an earlier process.
+ * Confined to the loop.
  */
 final class BackupMarks {
   private static final Logger LOG = LoggerFactory.getLogger(BackupMarks.class);
@@ -27,7 +29,7 @@ final class BackupMarks {
   private final BackupEnvironment environment;
   private final ClusterMember member;
   private final Supplier<@Nullable DiskVerifier> verifier;
-  private boolean hasReadMark;
+  private boolean hasReadEarlierMark;
   private boolean isBusy;
 
   /** Whether a backup has ended since the last write began. */
@@ -49,8 +51,8 @@ final class BackupMarks {
   }
 
   /**
-   * Starts the read or the write that is due. One that fails is repeated after the next backup, and
-   * a read also while the disk awaits its verification.
+   * Starts the read and the write that are due. One that fails is repeated after the next backup. A
+   * read that finds no mark is also repeated while the disk awaits its verification.
    */
   void synchronizeMark() {
     DiskVerifier disk = verifier.get();
@@ -61,11 +63,10 @@ final class BackupMarks {
     }
     // Forks with one name have one cluster ID, and differ only in their tokens.
     String nodeKey = self.getId() + "-" + Long.toHexString(member.getForkToken());
-    if (!hasReadMark) {
+    if (hasReadEarlierMark) {
+      writeMarkIfOutdated(disk, map.getClusterId(), nodeKey);
+    } else {
       readMark(disk, map.getClusterId(), nodeKey);
-    } else if (isOutdated && !disk.hasUnsyncedLoss()) {
-      SyncMark mark = Objects.requireNonNull(disk.listCurrentMarks().get(self.getId()));
-      writeMark(mark, map.getClusterId(), nodeKey);
     }
   }
 
@@ -76,31 +77,34 @@ final class BackupMarks {
         () -> environment.repository().readMark(clusterId, nodeKey),
         mark -> {
           disk.onBackupMark(mark);
-          endRead();
+          hasReadEarlierMark = mark.getIncarnationId() != getOwnMark(disk).getIncarnationId();
+          writeMarkIfOutdated(disk, clusterId, nodeKey);
         },
         failure -> {
           disk.onBackupMark(null);
-          if (failure instanceof DamagedBackupException) {
-            endRead();
-          } else if (disk.isPending()) {
+          if (disk.isPending()) {
             environment
                 .loop()
                 .schedule(READ_RETRY_INTERVAL.toNanos(), () -> readMark(disk, clusterId, nodeKey));
+          } else if (failure instanceof DamagedBackupException) {
+            writeMarkIfOutdated(disk, clusterId, nodeKey);
           } else {
             endWithFailure("read", failure);
           }
         });
   }
 
-  private void endRead() {
-    hasReadMark = true;
-    isBusy = false;
-    synchronizeMark();
+  private SyncMark getOwnMark(DiskVerifier disk) {
+    return Objects.requireNonNull(disk.listCurrentMarks().get(member.getNodeId()));
   }
 
-  private void writeMark(SyncMark mark, String clusterId, String nodeKey) {
-    isBusy = true;
+  private void writeMarkIfOutdated(DiskVerifier disk, String clusterId, String nodeKey) {
+    isBusy = isOutdated && !disk.hasUnsyncedLoss();
+    if (!isBusy) {
+      return;
+    }
     isOutdated = false;
+    SyncMark mark = getOwnMark(disk);
     environment.execute(
         () -> {
           environment.repository().writeMark(clusterId, nodeKey, mark);
@@ -108,7 +112,9 @@ final class BackupMarks {
         },
         _ -> {
           isBusy = false;
-          synchronizeMark();
+          if (isOutdated) {
+            synchronizeMark();
+          }
         },
         failure -> endWithFailure("write", failure));
   }

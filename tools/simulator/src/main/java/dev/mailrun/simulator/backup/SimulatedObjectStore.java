@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Objects in memory. A call may fail before its effect, after it, or amid its deletions. */
 public final class SimulatedObjectStore implements ObjectStore {
-  private final NavigableMap<String, byte[]> objects;
+  private NavigableMap<String, byte[]> objects;
   private final SplittableRandom random;
   private Consumer<String> writeListener = _ -> {};
   private Runnable deletionListener = () -> {};
@@ -36,6 +36,13 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** Returns a store with the present objects, which no pruning changes. */
   public SimulatedObjectStore copyObjects() {
     return new SimulatedObjectStore(new TreeMap<>(objects), random.split());
+  }
+
+  /** Acts as an empty mount point until the result runs. */
+  public Runnable hideObjects() {
+    NavigableMap<String, byte[]> mounted = objects;
+    objects = new TreeMap<>();
+    return () -> objects = mounted;
   }
 
   public void setFailureProbability(double probability) {
