@@ -58,6 +58,27 @@ class ForkTest {
     assertThat(fork.getFirst().getMember().getPeerConnectionCount()).isZero();
   }
 
+  @Test
+  void forkOfAForkChoosesItsOwnForkId() {
+    startCluster(1);
+    assertThat(nodes.getFirst().getMember().getMap().getForkId()).isZero();
+    List<SimulatedNode> fork = forkAllNodes();
+    long firstId = startFork(fork);
+    fork.forEach(SimulatedNode::losePower);
+
+    fork.forEach(copy -> copies.forkAgain(copy, "again", false));
+
+    assertThat(startFork(fork)).isNotEqualTo(firstId);
+  }
+
+  /** Returns the fork's ID. */
+  private long startFork(List<SimulatedNode> fork) {
+    fork.forEach(SimulatedNode::start);
+    simulation.scheduler.runFor(Duration.ofSeconds(1));
+    runUntil(() -> fork.getFirst().getMember().getMap().getForkId() != 0);
+    return fork.getFirst().getMember().getMap().getForkId();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void forkFollowsItsMapIfOneCopyHasASplitWhoseMapIsInNone(long seed) {

@@ -3,6 +3,7 @@ package dev.mailrun.cluster.control;
 import dev.mailrun.cluster.ClusterTimeouts;
 import dev.mailrun.cluster.MemberEnvironment;
 import dev.mailrun.cluster.map.MapDeltas;
+import dev.mailrun.cluster.map.MapForks;
 import dev.mailrun.cluster.map.MapHistory;
 import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.map.Topology;
@@ -192,6 +193,7 @@ final class Controller {
     next = MapEdits.updateNodes(next, failureDetector::isDead, reports::findReport);
     next = MapEdits.addNodes(next, applicantsByName.values(), environment.random());
     next = MapEdits.raiseStateMachineVersion(next, environment.random());
+    next = MapForks.assignForkId(next, environment.random());
     next = SettingsEdits.applyReports(next, observations.reportsByGroupId().values());
     next = SettingsEdits.initializeSettings(next);
     next = SettingsEdits.raiseRunRetention(next);

@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.formation;
 
+import static dev.mailrun.cluster.map.MapForks.CLUSTER_ID_PREFIX;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mailrun.cluster.map.MapForks;
@@ -45,9 +46,6 @@ public record Fork(
     Map<String, NodeAddresses> addressesByNode,
     boolean acceptsDataLoss,
     boolean isCopiedAfterUpgrade) {
-  /** No cluster that init has formed has such an ID. */
-  private static final String CLUSTER_ID_PREFIX = "fork-";
-
   private static final Pattern CLUSTER_ID =
       Pattern.compile(CLUSTER_ID_PREFIX + ".+-of-([0-9a-f]{8})");
 
@@ -95,12 +93,11 @@ public record Fork(
     if (self != null && !getAddresses.apply(self).equals(NodeAddresses.of(self))) {
       Map<Integer, NodeAddresses> addressesByNodeId =
           map.getNodesList().stream().collect(Collectors.toMap(NodeInfo::getId, getAddresses));
-      writeMap(
-          directory,
-          membership,
+      ClusterMap moved =
           MapForks.replaceIdentity(
-              map, deriveClusterId(name, map.getClusterId()), addressesByNodeId),
-          0);
+              map, deriveClusterId(name, map.getClusterId()), addressesByNodeId);
+      // A cluster that returns to an earlier name continues the backups of that name.
+      writeMap(directory, membership, moved.toBuilder().setForkId(map.getForkId()).build(), 0);
     }
   }
 

@@ -259,6 +259,7 @@ final class BackupCoordinator {
             .setBuilds(SourceBuilds.newBuilder().addAllBuilds(plan.getBuildsList()))
             .addAllPartitions(partitions)
             .setExportId(plan.getExportId())
+            .setForkId(map.getForkId())
             .putAllForkTokens(ForkTokens.mergeTokens(head.manifest(), map))
             .build();
     // A write that fails may have had its effect, so the attempt's objects must then stay.

@@ -1,5 +1,6 @@
 package dev.mailrun.server.backup;
 
+import dev.mailrun.cluster.map.MapForks;
 import dev.mailrun.cluster.member.ClusterMember;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.engine.store.WriteBatch;
@@ -201,9 +202,10 @@ public final class BackupService {
     }
     ClusterMap map = member.getMap();
     if (map != null && findObstacle(map) == null && partitions.isServingAsLeader(0)) {
-      // Until the map has the tokens of a fork, ForkTokens cannot tell it from another fork.
-      if (member.getForkToken() == 0
-          || map.getNodesList().stream().anyMatch(info -> info.getForkToken() != 0)) {
+      // Until the map has the ID and tokens of a fork, ForkTokens cannot tell it from another fork.
+      if (!MapForks.needsForkId(map)
+          && (member.getForkToken() == 0
+              || map.getNodesList().stream().anyMatch(info -> info.getForkToken() != 0))) {
         roles.coordinator().poll(map, status);
       }
     } else if (map != null

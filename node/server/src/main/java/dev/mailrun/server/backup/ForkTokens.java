@@ -8,8 +8,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Tells apart the backups of two forks that have one cluster ID. Each forked data directory has a
- * random token, and a manifest has the tokens of all nodes that its fork has had.
+ * Tells apart the backups of two forks that have one cluster ID. A manifest has the ID of its fork,
+ * and the random tokens of the forked data directories. Those identify a fork below state machine
+ * version 5, and one whose ID a recovery of the controller group has lost.
  */
 final class ForkTokens {
   private ForkTokens() {}
@@ -34,9 +35,15 @@ final class ForkTokens {
       sharesToken |= recorded != 0 && recorded == node.getForkToken();
       hasConflict |= recorded != 0 && recorded != node.getForkToken();
     }
-    // A node that joins a fork gets no token. So forked directories that the manifest does not know
-    // at all are those of another fork, even if their node IDs differ.
-    if (hasConflict || (hasToken && !sharesToken && manifest.getForkTokensCount() > 0)) {
+    boolean isOwner;
+    if (manifest.getForkId() != 0) {
+      isOwner = sharesToken || manifest.getForkId() == map.getForkId();
+    } else {
+      // A node that joins a fork gets no token. So forked directories that the manifest does not
+      // know at all are those of another fork, even if their node IDs differ.
+      isOwner = sharesToken || !hasToken || manifest.getForkTokensCount() == 0;
+    }
+    if (hasConflict || !isOwner) {
       throw new IOException(
           ("The backup-location has backups of another fork with the cluster ID %s. Give this"
                   + " cluster another backup-location, or delete those backups")

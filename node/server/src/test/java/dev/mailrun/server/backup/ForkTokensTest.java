@@ -1,6 +1,7 @@
 package dev.mailrun.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
@@ -33,6 +34,27 @@ final class ForkTokensTest {
     assertThatIOException()
         .isThrownBy(() -> ForkTokens.checkOwner(manifest, createMap(4, 8)))
         .withMessageContaining("another fork with the cluster ID fork-a");
+  }
+
+  @Test
+  void onlyTheOwnerIsAcceptedAfterBothForksHaveReplacedTheirNodes() throws IOException {
+    Manifest manifest = Manifest.newBuilder().setForkId(5).putForkTokens(1, 7).build();
+    ClusterMap.Builder replaced = createMap(4, 0).toBuilder();
+
+    ForkTokens.checkOwner(manifest, replaced.setForkId(5).build());
+    for (long forkId : new long[] {0, 6}) {
+      assertThatIOException()
+          .isThrownBy(() -> ForkTokens.checkOwner(manifest, replaced.setForkId(forkId).build()))
+          .withMessageContaining("another fork with the cluster ID fork-a");
+    }
+  }
+
+  @Test
+  void ownerThatHasLostItsForkIdIsKnownByItsToken() {
+    Manifest manifest = Manifest.newBuilder().setForkId(5).putForkTokens(1, 7).build();
+    ClusterMap map = createMap(1, 7).toBuilder().setForkId(6).build();
+
+    assertThatNoException().isThrownBy(() -> ForkTokens.checkOwner(manifest, map));
   }
 
   private static ClusterMap createMap(int nodeId, long token) {
