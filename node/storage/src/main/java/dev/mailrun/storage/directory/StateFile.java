@@ -35,7 +35,7 @@ public final class StateFile {
    *
    * @param lineage empty if it is missing or damaged
    * @param isOfSameDirectory whether that process had this one's data directory path
-   * @param isOnOtherDevice as in {@link StateDirectory}
+   * @param isOnOtherDevice as in {@link StateDirectory}, and false if the node cannot write there
    */
   public record Contents(
       String path,
@@ -57,8 +57,12 @@ public final class StateFile {
     return new StateFile(null);
   }
 
-  /** Also reads the node's files for other paths, whose names start with {@code nodePrefix}. */
+  /**
+   * Also reads the node's files for other paths, whose names start with {@code nodePrefix}. Files
+   * that the node cannot write may be outdated, so they can contradict a disk but not confirm it.
+   */
   static StateFile open(Disk disk, String name, String nodePrefix, boolean isOnOtherDevice) {
+    Location location = null;
     try {
       Disk.OpenFile file = disk.open(name);
       if (!file.tryLock()) {
@@ -67,35 +71,53 @@ public final class StateFile {
         return createAbsent();
       }
       disk.syncDirectory("");
-      var stateFile = new StateFile(new Location(disk, name, file, isOnOtherDevice));
-      stateFile.readContents(file, disk + "/" + name, true, isOnOtherDevice);
-      for (String otherName : disk.list("")) {
-        if (otherName.startsWith(nodePrefix) && !otherName.equals(name)) {
-          try (Disk.OpenFile otherFile = disk.open(otherName)) {
-            stateFile.readContents(otherFile, disk + "/" + otherName, false, isOnOtherDevice);
-          } catch (FailedReadException e) {
-            throw e;
-          } catch (UncheckedIOException e) {
-            LOG.warn("Cannot read the state file {}/{}: {}", disk, otherName, e.getMessage());
-          }
-        }
-      }
-      return stateFile;
-    } catch (FailedReadException e) {
-      // The file may be the only evidence of a restored disk, so the start ends.
-      throw e;
+      location = new Location(disk, name, file, isOnOtherDevice);
     } catch (UncheckedIOException e) {
       logFailure(e);
-      return createAbsent();
+    }
+    var stateFile = new StateFile(location);
+    stateFile.readFile(disk, name, true);
+    try {
+      disk.list("").stream()
+          .filter(otherName -> otherName.startsWith(nodePrefix) && !otherName.equals(name))
+          .forEach(otherName -> stateFile.readFile(disk, otherName, false));
+    } catch (FailedReadException e) {
+      throw e;
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot list the state files in {}: {}", disk, e.getMessage());
+    }
+    return stateFile;
+  }
+
+  private void readFile(Disk disk, String name, boolean isOfSameDirectory) {
+    String path = disk + "/" + name;
+    Location own = location;
+    try {
+      if (isOfSameDirectory && own != null) {
+        // Closing a second handle would release the lock.
+        readContents(own.file(), path, true);
+      } else if (disk.exists(name)) {
+        try (Disk.OpenFile file = disk.openReadOnly(name)) {
+          readContents(file, path, isOfSameDirectory);
+        }
+      }
+    } catch (FailedReadException e) {
+      LOG.error(
+          "The state file {} may be the only evidence of a restored disk, so the start ends. If it"
+              + " stays unreadable, delete it and move the data directory away",
+          path);
+      throw e;
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot read the state file {}: {}", path, e.getMessage());
     }
   }
 
-  private void readContents(
-      Disk.OpenFile file, String path, boolean isOfSameDirectory, boolean isOnOtherDevice) {
+  private void readContents(Disk.OpenFile file, String path, boolean isOfSameDirectory) {
     ByteBuffer body = Checksums.readVerified(file, Checksums.BYTES + MARK_BYTES);
     if (body != null) {
       var mark = new Mark(body.getLong(), body.getLong(), body.getLong());
-      contents.add(new Contents(path, mark, readLineage(file), isOfSameDirectory, isOnOtherDevice));
+      contents.add(
+          new Contents(path, mark, readLineage(file), isOfSameDirectory, isOnOtherDevice()));
     }
   }
 

@@ -20,6 +20,9 @@ public interface Disk {
   /** Opens a file for reading and writing, and creates it if it is missing. */
   OpenFile open(String path);
 
+  /** Opens a file that exists, without the right to write it. */
+  OpenFile openReadOnly(String path);
+
   /** Atomically replaces {@code target}, which is in the same directory as {@code source}. */
   void rename(String source, String target);
 

@@ -50,6 +50,12 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public OpenFile openReadOnly(String path) {
+    Path file = root.resolve(path);
+    return new ChannelFile(file, call("open", file, () -> FileChannel.open(file, READ)));
+  }
+
+  @Override
   public void rename(String source, String target) {
     Path file = root.resolve(source);
     run(

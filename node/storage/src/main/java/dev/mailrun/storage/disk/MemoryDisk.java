@@ -46,6 +46,7 @@ public final class MemoryDisk implements Disk {
   private long lastTimestamp;
   private long operationsUntilFailure = NEVER;
   private boolean syncsFail;
+  private boolean isReadOnly;
   private boolean missesCache;
   private int processGeneration;
   private long evictionCount;
@@ -180,10 +181,23 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public synchronized OpenFile open(String path) {
+    if (isReadOnly) {
+      throw new UncheckedIOException(new IOException("Read-only file system: " + path));
+    }
     if (!exists(path)) {
       startDirectoryChange(path).put(path, new MemoryFile(createIdentity()));
     }
     return new Handle(getFile(path));
+  }
+
+  @Override
+  public synchronized OpenFile openReadOnly(String path) {
+    return new Handle(getFile(path));
+  }
+
+  /** Makes every later {@link #open} fail. */
+  public synchronized void remountReadOnly() {
+    isReadOnly = true;
   }
 
   @Override

@@ -60,6 +60,21 @@ class StateDirectoryTest {
   }
 
   @Test
+  void filesOnAReadOnlyVolumeAreReadButConfirmNothing() {
+    directory.openFile("a", 1).write(MARK);
+    new StateDirectory(disk, true, "copy").openFile("a", 1).write(OTHER_MARK);
+    disk.killProcess();
+    disk.remountReadOnly();
+
+    assertThat(directory.openFile("a", 1).listInitialContents())
+        .extracting(
+            StateFile.Contents::mark,
+            StateFile.Contents::isOfSameDirectory,
+            StateFile.Contents::isOnOtherDevice)
+        .containsExactly(tuple(MARK, true, false), tuple(OTHER_MARK, false, false));
+  }
+
+  @Test
   void damagedFileIsNoEvidence() {
     directory.openFile("a", 1).write(MARK);
     disk.killProcess();
