@@ -68,11 +68,19 @@ final class ManifestListing {
     return firstIntactSequences.getOrDefault(name.getSequence(), name.getSequence() + 1) - 1;
   }
 
-  /** Omits the backups whose chain is partly pruned. No restorable backup precedes those. */
+  /**
+   * Omits the backups whose chain is partly pruned. No restorable backup precedes those, and
+   * pruning spares the chain of the newest complete backup.
+   */
   List<BackupName> listDamaged() {
-    return names.stream()
-        .filter(name -> name.isComplete() && !hasIntactChain(name))
-        .filter(name -> name.firstSequence() >= names.getFirst().getSequence())
+    List<BackupName> complete = names.stream().filter(BackupName::isComplete).toList();
+    if (complete.isEmpty()) {
+      return List.of();
+    }
+    long firstUnprunedSequence =
+        Math.min(names.getFirst().getSequence(), complete.getLast().firstSequence());
+    return complete.stream()
+        .filter(name -> !hasIntactChain(name) && name.firstSequence() >= firstUnprunedSequence)
         .toList();
   }
 

@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupRepositoryTest {
   private static final String CLUSTER_ID = "first";
@@ -82,9 +84,13 @@ final class BackupRepositoryTest {
     assertThat(directory.resolve("manifests/" + CLUSTER_ID).toFile().list()).hasSize(1);
   }
 
-  @Test
-  void backupAfterAMissingManifestIsListedAsDamagedAndNamesIt() throws IOException {
-    writeBackup(CLUSTER_ID, 1, 1, true);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void backupAfterAMissingManifestIsListedAsDamagedAndNamesIt(boolean hasFirstManifest)
+      throws IOException {
+    if (hasFirstManifest) {
+      writeBackup(CLUSTER_ID, 1, 1, true);
+    }
     var missing = new BackupName(CLUSTER_ID, BackupName.createId(2, 0), 2_000, 2_000, 1, true);
     var newest = new BackupName(CLUSTER_ID, BackupName.createId(3, 0), 3_000, 3_000, 1, true);
     repository.writeManifest(
