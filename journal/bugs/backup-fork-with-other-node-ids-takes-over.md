@@ -8,4 +8,6 @@
 
 **Test:** `ForkTokensTest.otherForkIsRefusedEvenIfItsNodeIdsDiffer`.
 
-**Open:** A second fork that has itself replaced all its forked nodes has no token left, and is accepted unless a node ID conflicts. That needs a token of the whole fork in the map.
+**The case that remained:** A second fork that had itself replaced all its forked nodes had no token left, and was accepted. The controller of a fork now chooses a random
+`ClusterMap.fork_id`, which `mailrun fork` clears and each manifest records. The tokens of the nodes stay, for forks below state machine version 5 and for a controller recovery that loses the ID.
+`ForkTokensTest.onlyTheOwnerIsAcceptedAfterBothForksHaveReplacedTheirNodes` and `ForkTest.forkOfAForkChoosesItsOwnForkId` test it. Manifests that a fork wrote below version 5 have no ID, so the tokens still decide for them.
