@@ -120,3 +120,19 @@ check would cost a TLS and SASL handshake a second. `describeFeatures` can addre
 metadata log. A broker whose offset stays below one that another has reported is stale.
 
 The throughput was not measured again, because the machine was overloaded.
+
+## A batch that stops at a refusal (0.5.0)
+
+A refusal is committed before the target's next batch. But within a batch, a later record could be stored behind one that got `event_closed`.
+
+| Option | Result |
+|---|---|
+| One event name in a batch | Used only below state machine version 5. A run with alternating names gets one event for each round trip. It also misses a reset between the requests of one large batch |
+| The leader awaits each result before it appends a send with another name | Not built. It has the same limit, with a commit in place of the round trip |
+| A send lists the names before it, and is refused if one is closed | Not built. It is quadratic in the names, and misses the same reset |
+| The next owner asks whether later records are stored | Not built. It needs the right to read, and does not know how far its predecessor came |
+| **A send names its predecessor, and is stored only if the receiver has that** | Chosen. It holds across requests, redirects of keys and every kind of refusal |
+
+A duplicate and a closed name or run are answered first, so a batch to a closed run still becomes dead letters with one commit. A key that changes its holder within a batch
+refuses one send needlessly, which then begins the next batch. The cost is a second reference ID in each further send, and its lookup. Refused and accepted
+records that alternate for one target now need a commit for each refusal.

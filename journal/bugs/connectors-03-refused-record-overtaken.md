@@ -16,9 +16,8 @@ instance, a former owner and a record in doubt.
 **Cost:** A new format of the commit's metadata. Sends stop within 10 s while the group's coordinator is unreachable, and refusals wait 15 s after a
 crash.
 
-**Open:** A leader goes on with a request behind `event_closed`, and can accept an event with another name. If the instance crashes before its commit,
-and the mailbox reopens before the next owner's attempt, the refused record follows that event.
-`ForwarderTest.aCrashBeforeTheCommitOfEventClosedKeepsTheOrder` is expected to fail. Batches with one event name would close the case, but limit a run
-with alternating names to one event a round trip. The fix needs a request that stops at this refusal.
+**The case that remained:** A leader went on with a request behind `event_closed`, and could accept an event with another name. If the instance crashed before its commit,
+and the mailbox reopened before the next owner's attempt, the refused record followed that event. Each further send of a batch now names its predecessor; see
+[kafka.md](../kafka.md#a-batch-that-stops-at-a-refusal-050). `ForwarderTest.aCrashBeforeTheCommitOfEventClosedKeepsTheOrder` and `PredecessorTest` test it.
 
 An operator who moves an offset back erases the commit's list, so earlier dead letters are sent again. A dead letter can still be written twice.

@@ -2,6 +2,7 @@ package dev.mailrun.kafka;
 
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PREDECESSOR_MISSING;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
@@ -45,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * that the target has, and the rest are duplicates.
  *
  * <p>A target may later accept a record that it has refused. So the refusal is committed before the
- * dead letter is written and the queue goes on, and a {@link Lease} stops the former owners.
+ * dead letter is written and the queue goes on, and a {@link Lease} stops the former owners. Each
+ * further send of a batch names its predecessor, so that none is stored behind a refused one.
  */
 final class Forwarder {
   /** The sends in flight, which the partitions of Mailrun share equally. */
@@ -70,6 +72,9 @@ final class Forwarder {
   interface Cluster {
     /** Accepts no send behind one whose result {@link #isRepeated}. It calls back later. */
     void submitSends(List<Command> sends, Consumer<List<CommandResult>> callback);
+
+    /** Returns whether the state machine version has {@code predecessor_reference_id}. */
+    boolean checksPredecessors();
 
     int getPartitionIndex(String runId);
 
@@ -223,6 +228,7 @@ final class Forwarder {
   static boolean isRepeated(CommandResult result) {
     return switch (result.getCode()) {
       case RESULT_CODE_RUN_NOT_FOUND,
+          RESULT_CODE_PREDECESSOR_MISSING,
           RESULT_CODE_QUOTA_EXCEEDED,
           RESULT_CODE_UNAUTHENTICATED,
           RESULT_CODE_PERMISSION_DENIED ->
@@ -503,8 +509,17 @@ final class Forwarder {
     int weight = 0;
     for (PendingRecord record : queue.records) {
       Command send = requireNonNull(record.send);
-      // A send with a start begins a new request, and the later ones find the run anyway.
-      sends.add(sends.isEmpty() ? addStart(send) : send);
+      if (sends.isEmpty()) {
+        // A send with a start begins a new request, and the later ones find the run anyway.
+        sends.add(addStart(send));
+      } else if (cluster.checksPredecessors()) {
+        sends.add(addPredecessor(send, sends.getLast()));
+      } else if (send.getSend().getName().equals(sends.getLast().getSend().getName())) {
+        // A closed name refuses all sends of such a request.
+        sends.add(send);
+      } else {
+        break;
+      }
       weight += 1 + (int) (record.sizeBytes / BYTES_PER_SEND);
       if (weight >= maxCount) {
         break;
@@ -527,6 +542,13 @@ final class Forwarder {
           handleResults(queue, results, queuedCount, startNanos);
           fillWindow(window);
         });
+  }
+
+  private static Command addPredecessor(Command send, Command predecessor) {
+    String referenceId = predecessor.getSend().getReferenceId();
+    return send.toBuilder()
+        .setSend(send.getSend().toBuilder().setPredecessorReferenceId(referenceId))
+        .build();
   }
 
   private Command addStart(Command send) {
@@ -557,6 +579,10 @@ final class Forwarder {
     long delayNanos = 0;
     for (int index = 0; index < results.size(); index++) {
       CommandResult result = results.get(index);
+      if (result.getCode() == RESULT_CODE_PREDECESSOR_MISSING) {
+        // The record begins the next batch, and so has no predecessor.
+        break;
+      }
       boolean isClosed =
           result.getCode() == RESULT_CODE_RUN_CLOSED
               || result.getCode() == RESULT_CODE_EVENT_CLOSED;

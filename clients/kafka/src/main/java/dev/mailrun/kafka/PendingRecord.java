@@ -58,7 +58,7 @@ final class PendingRecord {
   }
 
   /** Returns a marker at the start of {@code range}, with the timestamp of this record. */
-  PendingRecord createMarker(TargetRecords.EvictedRange range, int evictedCount) {
+  PendingRecord createMarker(TargetRecords.EvictedRange range) {
     var position =
         new ConsumerRecord<byte[], byte[]>(
             record.topic(),
@@ -75,7 +75,7 @@ final class PendingRecord {
             range.startOffset() == record.offset()
                 ? record.leaderEpoch()
                 : Optional.of(range.maxLeaderEpoch()).filter(epoch -> epoch >= 0));
-    return new PendingRecord(backlog, position, null, true, evictedCount);
+    return new PendingRecord(backlog, position, null, true, range.recordCount());
   }
 
   private static long getLength(byte @Nullable [] bytes) {

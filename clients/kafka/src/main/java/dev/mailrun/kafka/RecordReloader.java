@@ -1,5 +1,9 @@
 package dev.mailrun.kafka;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.mailrun.kafka.TargetRecords.EvictedRange;
 import dev.mailrun.protocol.Command;
 import java.time.Duration;
@@ -92,6 +96,7 @@ final class RecordReloader implements AutoCloseable {
       if (!request.backlog().lease.isUnlimited() && hasTopic(inspector, request.source())) {
         Result result = scanRanges(consumer, deserializer, request);
         if (hasTopic(inspector, request.source())) {
+          reportCompaction(consumer, request, result);
           return result;
         }
       }
@@ -178,6 +183,32 @@ final class RecordReloader implements AutoCloseable {
             && request.backlog().findRefusedRange(record) == null
         ? send
         : null;
+  }
+
+  /** Counts the ranges that have ended, except those whose deletion or truncation has a notice. */
+  private void reportCompaction(Consumer<byte[], byte[]> consumer, Request request, Result result) {
+    TopicPartition id = request.source().id();
+    long startOffset = consumer.beginningOffsets(List.of(id), REQUEST_TIMEOUT).getOrDefault(id, 0L);
+    long endOffset = Math.min(result.nextOffset(), request.backlog().truncationOffset);
+    Map<String, Long> countsByRunId =
+        result.records().stream()
+            .collect(groupingBy(record -> requireNonNull(record.send).getRunId(), counting()));
+    long missingCount = 0;
+    String exampleRunId = "";
+    for (Map.Entry<String, EvictedRange> entry : request.rangesByRunId().entrySet()) {
+      EvictedRange range = entry.getValue();
+      long count = range.recordCount() - countsByRunId.getOrDefault(entry.getKey(), 0L);
+      if (count > 0 && range.startOffset() >= startOffset && range.endOffset() <= endOffset) {
+        missingCount += count;
+        exampleRunId = entry.getKey();
+      }
+    }
+    if (missingCount > 0) {
+      reportLoss(
+          request,
+          "%d records that waited for their targets, such as %s, have left the topic, as by compaction"
+              .formatted(missingCount, exampleRunId));
+    }
   }
 
   private void reportLoss(Request request, String message) {

@@ -36,6 +36,8 @@ final class RemoteCluster implements Forwarder.Cluster {
   /** Until a node has answered, a wrong address cannot be told from an outage. */
   private static final long CONNECT_TIMEOUT_SECONDS = 60;
 
+  private static final int PREDECESSOR_VERSION = 5;
+
   private final NettyEventLoop loop;
   private final ClusterClient client;
   private final String addresses;
@@ -130,6 +132,12 @@ final class RemoteCluster implements Forwarder.Cluster {
   @Override
   public void submitSends(List<Command> sends, Consumer<List<CommandResult>> callback) {
     client.submitBatch(sends, REQUEST_TIMEOUT_NANOS, Forwarder::isRepeated, callback);
+  }
+
+  @Override
+  public boolean checksPredecessors() {
+    RoutingTable table = client.getRoutingTable();
+    return table != null && table.getMap().getStateMachineVersion() >= PREDECESSOR_VERSION;
   }
 
   @Override

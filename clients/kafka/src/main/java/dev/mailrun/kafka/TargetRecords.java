@@ -16,8 +16,9 @@ final class TargetRecords {
    * The target's records from {@code startOffset} to before {@code endOffset} are evicted.
    *
    * @param maxLeaderEpoch a record with a higher one has replaced a truncated one
+   * @param recordCount the evicted records that no reload has found yet
    */
-  record EvictedRange(long startOffset, long endOffset, int maxLeaderEpoch) {}
+  record EvictedRange(long startOffset, long endOffset, int maxLeaderEpoch, int recordCount) {}
 
   /** What to add to a backlog and to remove from it, in one step. */
   record Changes(List<PendingRecord> added, List<PendingRecord> removed) {
@@ -65,19 +66,23 @@ final class TargetRecords {
     int recordCount = preceding.size() + following.size();
     if (old != null) {
       changes.removed().add(old.marker());
-      recordCount += old.marker().recordCount;
+      recordCount += old.range().recordCount();
     }
     PendingRecord first = preceding.isEmpty() ? requireNonNull(old).marker() : preceding.getFirst();
     long startOffset =
         preceding.isEmpty() ? requireNonNull(old).range().startOffset() : first.record.offset();
     EvictedRange range;
     if (old != null && following.isEmpty()) {
-      range = new EvictedRange(startOffset, old.range().endOffset(), old.range().maxLeaderEpoch());
+      range =
+          new EvictedRange(
+              startOffset, old.range().endOffset(), old.range().maxLeaderEpoch(), recordCount);
     } else {
       var last = (following.isEmpty() ? preceding.getLast() : following.getLast()).record;
-      range = new EvictedRange(startOffset, last.offset() + 1, last.leaderEpoch().orElse(-1));
+      range =
+          new EvictedRange(
+              startOffset, last.offset() + 1, last.leaderEpoch().orElse(-1), recordCount);
     }
-    gap = new Gap(range, first.createMarker(range, recordCount), new ArrayList<>());
+    gap = new Gap(range, first.createMarker(range), new ArrayList<>());
     changes.added().add(gap.marker());
   }
 
@@ -95,9 +100,10 @@ final class TargetRecords {
     }
     long startOffset = Math.max(range.startOffset(), nextOffset);
     PendingRecord previous = records.isEmpty() ? old.marker() : records.getLast();
-    var remaining = new EvictedRange(startOffset, range.endOffset(), range.maxLeaderEpoch());
-    int evictedCount = Math.max(old.marker().recordCount - records.size(), 1);
-    gap = new Gap(remaining, previous.createMarker(remaining, evictedCount), old.following());
+    int evictedCount = Math.max(range.recordCount() - records.size(), 1);
+    var remaining =
+        new EvictedRange(startOffset, range.endOffset(), range.maxLeaderEpoch(), evictedCount);
+    gap = new Gap(remaining, previous.createMarker(remaining), old.following());
     changes.added().add(gap.marker());
   }
 }

@@ -387,7 +387,11 @@ class ConnectorTest {
   }
 
   private void setMaxMessageBytes(String topicName, int byteCount) throws Exception {
-    var entry = new ConfigEntry("max.message.bytes", Integer.toString(byteCount));
+    setTopicConfig(topicName, "max.message.bytes", Integer.toString(byteCount));
+  }
+
+  private void setTopicConfig(String topicName, String name, String value) throws Exception {
+    var entry = new ConfigEntry(name, value);
     broker
         .admin
         .incrementalAlterConfigs(
@@ -605,6 +609,46 @@ class ConnectorTest {
     broker.waitUntilCommitted(topic);
     assertThat(client.listEvents("evicted").map(event -> event.referenceId().split(":", -1)[2]))
         .isEqualTo(IntStream.range(0, recordCount).mapToObj(Integer::toString).toList());
+    assertThat(readDeadLetterHeaders("mailrun-reason")).isEmpty();
+  }
+
+  @Test
+  void reportsEvictedRecordsThatCompactionHasRemoved() throws Exception {
+    broker.createTopic(topic, 1, Map.of("min.cleanable.dirty.ratio", "0"));
+    client.start("uncompacted", "w", null);
+    int recordCount = 600;
+    try (var producer = broker.createProducer(Map.of("compression.type", "zstd"))) {
+      for (int index = 0; index < recordCount; index++) {
+        var record = new ProducerRecord<>(topic, "compacted", "1");
+        record.headers().add("padding", new byte[60_000]);
+        var _ = producer.send(record);
+      }
+    }
+    produce("uncompacted", "1");
+    startConnector(
+        List.of("-Xmx96m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"),
+        "--run-id={key} --event-name=scan --wait-timeout=PT1H");
+    waitUntil("the records are read", () -> !readPayloads("uncompacted").isEmpty());
+
+    setTopicConfig(topic, "cleanup.policy", "compact");
+    setTopicConfig(topic, "segment.ms", "1");
+    waitUntil(
+        "the topic is compacted",
+        () -> {
+          // Only an append closes the active segment.
+          produce("uncompacted", "2");
+          return broker.readRecords(topic).getFirst().offset() > 0;
+        });
+    client.start("compacted", "w", null);
+    broker.waitUntilCommitted(topic);
+
+    waitUntil("the notice", () -> !readDeadLetterHeaders("mailrun-reason").isEmpty());
+    assertThat(readDeadLetterHeaders("mailrun-reason")).containsOnly("offset_reset");
+    long missingCount = recordCount - client.listEvents("compacted").count();
+    assertThat(readDeadLetterHeaders("mailrun-message"))
+        .singleElement()
+        .asString()
+        .startsWith(missingCount + " records that waited");
   }
 
   @Test

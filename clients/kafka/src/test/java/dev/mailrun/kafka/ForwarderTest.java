@@ -20,7 +20,6 @@ import dev.mailrun.protocol.KeyAddress;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
-import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs forwarders on virtual time against a model of the cluster. */
 class ForwarderTest {
@@ -59,6 +59,7 @@ class ForwarderTest {
   private SplittableRandom random = new SplittableRandom(1);
   private Function<Command, ResultCode> responder = _ -> RESULT_CODE_ACCEPTED;
   private int unansweredCount;
+  private boolean checksPredecessors = true;
 
   /**
    * The partition with the runs named "down..." never answers. It also has the holders of the keys
@@ -91,10 +92,22 @@ class ForwarderTest {
         return RESULT_CODE_DUPLICATE;
       }
       ResultCode code = responder.apply(send);
+      String predecessorId = send.getSend().getPredecessorReferenceId();
+      if ((code == RESULT_CODE_ACCEPTED || code == RESULT_CODE_UNKNOWN)
+          && checksPredecessors
+          && !predecessorId.isEmpty()
+          && !mailbox.contains(Integer.parseInt(predecessorId))) {
+        return ResultCode.RESULT_CODE_PREDECESSOR_MISSING;
+      }
       if (code == RESULT_CODE_ACCEPTED || (code == RESULT_CODE_UNKNOWN && random.nextBoolean())) {
         mailbox.add(offset);
       }
       return code;
+    }
+
+    @Override
+    public boolean checksPredecessors() {
+      return checksPredecessors;
     }
 
     @Override
@@ -153,6 +166,9 @@ class ForwarderTest {
 
     PendingRecord createRecord(int offset, String runId) {
       var send = SendEvent.newBuilder().setReferenceId(Integer.toString(offset));
+      if (runId.equals("alternating")) {
+        send.setName("event-" + offset % 2);
+      }
       if (runId.startsWith("key")) {
         send.setKey(KeyAddress.getDefaultInstance());
       }
@@ -338,24 +354,22 @@ class ForwarderTest {
     mailboxes.values().forEach(mailbox -> assertThat(List.copyOf(mailbox)).isSorted());
   }
 
-  @Test
-  @ExpectedToFail(
-      reason =
-          "A request goes on behind event_closed; see journal/bugs/connectors-03-refused-record-overtaken.md",
-      messagePattern = "not sorted")
-  void aCrashBeforeTheCommitOfEventClosedKeepsTheOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCrashBeforeTheCommitOfEventClosedKeepsTheOrder(boolean hasVersion5) {
+    checksPredecessors = hasVersion5;
     responder =
         send ->
             send.getSend().getReferenceId().equals("0")
                 ? RESULT_CODE_EVENT_CLOSED
                 : RESULT_CODE_ACCEPTED;
-    new Instance().readRecords(List.of("run", "run"));
+    new Instance().readRecords(List.of("alternating", "alternating"));
     advanceMillis(100);
 
     responder = _ -> RESULT_CODE_ACCEPTED;
-    new Instance().readRecords(List.of("run", "run"));
+    new Instance().readRecords(List.of("alternating", "alternating"));
     advanceMillis(100);
-    assertThat(List.copyOf(mailboxes.get("run"))).isSorted();
+    assertThat(mailboxes.get("alternating")).containsExactly(0, 1);
   }
 
   @Test

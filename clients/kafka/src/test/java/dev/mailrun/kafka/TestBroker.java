@@ -73,6 +73,7 @@ final class TestBroker implements AutoCloseable {
         group.min.session.timeout.ms=1000
         broker.heartbeat.interval.ms=300
         broker.session.timeout.ms=3000
+        log.cleaner.backoff.ms=500
         log.cleaner.dedupe.buffer.size=4194304
         """
             .formatted(
@@ -150,7 +151,7 @@ final class TestBroker implements AutoCloseable {
             new StringDeserializer())) {
       consumer.assign(List.of(partition));
       consumer.seek(partition, 0);
-      while (records.size() < endOffset) {
+      while (consumer.position(partition) < endOffset) {
         consumer.poll(Duration.ofSeconds(1)).forEach(records::add);
       }
     }

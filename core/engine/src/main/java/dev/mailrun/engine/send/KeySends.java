@@ -51,13 +51,18 @@ final class KeySends {
 
   private KeySends() {}
 
-  /** Returns {@code send} with the reference ID under which a run deduplicates it. */
+  /** Returns {@code send} with the reference IDs under which a run stores the key's events. */
   static SendEvent scopeReference(SendEvent send) {
-    return send.hasKey()
-        ? send.toBuilder()
-            .setReferenceId(Keys.formatReference(send.getKey().getKey(), send.getReferenceId()))
-            .build()
-        : send;
+    if (!send.hasKey()) {
+      return send;
+    }
+    String key = send.getKey().getKey();
+    SendEvent.Builder scoped =
+        send.toBuilder().setReferenceId(Keys.formatReference(key, send.getReferenceId()));
+    if (!send.getPredecessorReferenceId().isEmpty()) {
+      scoped.setPredecessorReferenceId(Keys.formatReference(key, send.getPredecessorReferenceId()));
+    }
+    return scoped.build();
   }
 
   static CommandResult applyToHolder(Run run, Command command, LogContext context) {
@@ -81,6 +86,8 @@ final class KeySends {
     CommandResult refusal;
     if (address.getEpoch() != 0) {
       refusal = createRedirection(KeyRoute.getDefaultInstance());
+    } else if (address.getBuffer() && !command.getSend().getPredecessorReferenceId().isEmpty()) {
+      refusal = Sends.PREDECESSOR_MISSING;
     } else {
       refusal =
           address.getBuffer() ? Sends.checkQuota(0, command.getSend(), context) : KEY_NOT_FOUND;
@@ -101,6 +108,10 @@ final class KeySends {
             : KeyRecords.ID_IN_USE;
     if (answer != null) {
       return Outcome.unchanged(answer);
+    }
+    String predecessorId = send.getPredecessorReferenceId();
+    if (!predecessorId.isEmpty() && KeyReferences.findReference(key, predecessorId) == null) {
+      return Outcome.unchanged(Sends.PREDECESSOR_MISSING);
     }
     answer = Sends.checkQuota(key.record.getUnreadBytes(), send, context);
     if (answer != null) {

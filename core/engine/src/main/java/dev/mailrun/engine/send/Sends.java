@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_FORCE_REQUIRED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PREDECESSOR_MISSING;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts, deduplicates or refuses an event. */
 public final class Sends {
+  static final CommandResult PREDECESSOR_MISSING =
+      Results.create(RESULT_CODE_PREDECESSOR_MISSING, "The receiver lacks the preceding event");
+
   private Sends() {}
 
   static boolean isRunToRun(SendEvent send) {
@@ -175,6 +179,10 @@ public final class Sends {
               RESULT_CODE_RUN_CLOSED, "The mailbox of the run is closed", run)
           : RunResults.createRefusal(
               RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
+    }
+    String predecessorId = send.getPredecessorReferenceId();
+    if (!predecessorId.isEmpty() && run.mailbox.findSequence(predecessorId) == 0) {
+      return PREDECESSOR_MISSING;
     }
     refusal = context.deliveries().checkEarlierQuotaRefusal(run, send);
     if (refusal != null) {
