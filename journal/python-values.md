@@ -22,12 +22,21 @@ A new failure of `send` or `start_child` must park the run. If it raised, a hand
 One run was recorded by the real 0.4.0 worker with a rounded input, a misread union, untyped `Decimal`s in a step, a send, a scope and a loop, a changed child input, a repeated key
 and an exception named `Cancelled`. The new worker completed it with the same values.
 
-**What stays open.** Two histories are equal: in one, 0.4.0 read a malformed `Paid` as `Voided`; in the other, the event was a valid `Paid`, and a deploy has since changed that class
-so that it no longer fits. The first must replay, so the second also gets `Voided`, and parks only if its calls then differ.
-A `Literal` field in each member prevents the former. `test_deploy_that_breaks_a_union_member_parks_the_replay` is expected to fail.
+**Which replays may be lenient.** At first every replay was. So after a deploy had changed `Paid`, an event that was once a valid `Paid` became `Voided`, as if 0.4.0 had misread it.
+
+| Option | Result |
+|---|---|
+| Park in both cases | Not built. Runs of 0.4.0 would park at the upgrade |
+| A flag in each entry | Not built. It costs bytes in every entry, and a wait that 0.4.0 opened says nothing about who read its event |
+| The first commit of a generation says which host wrote it | Not built. It misses long runs from 0.4.0, and old workers that take over |
+| **Each commit of a strict host has a flag, and the run records since which position all had it** | Chosen. Any other commit clears the position, so a mixed fleet parks nothing |
+
+A replay is lenient only before `CodecRecord.strict_host_position`. That also ends the other lenient rules there. The two cases remain equal for events that were read before the last commit of a worker of 0.4.0,
+or below state machine version 5. The cost is 3 bytes in each commit of a Python worker.
 
 **Where the SDKs differ.** The first version of the shared cases expected both to refuse a `Decimal`, an enum or a time in an untyped field of a value for another run. Java sends those, and
-refuses them only in what a run records for itself. Python refuses both, and the cases are marked `recordedOnly`.
+refuses them only in what a run records for itself. Python refuses both, and the cases are marked `recordedOnly`. Java now refuses the decimal too: it arrived as a `Double`, an `Integer` or a `BigDecimal`,
+depending on its digits. An enum or a time always arrives as its string, which working programs rely on, so those stay.
 
 ## The Java SDK's cases in Python
 

@@ -1,6 +1,8 @@
+import copy
+import pickle
 import threading
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime
 from decimal import Decimal
@@ -277,6 +279,17 @@ def test_equal_value_of_another_type_is_refused(value_type: object, value: objec
 )
 def test_declared_conversion_is_permitted(value_type: object, value: object, text: str) -> None:
     assert get_codec(value_type).encode(value) == text
+
+
+@pytest.mark.parametrize(
+    "copy_value", [copy.copy, copy.deepcopy, lambda value: pickle.loads(pickle.dumps(value))]
+)
+def test_copy_of_a_time_keeps_its_nanoseconds(copy_value: Callable[[object], object]) -> None:
+    codec, text = get_codec(datetime), '"2030-01-01T12:00:00.123456789+00:00"'
+    time = codec.decode(text, is_strict=True)
+
+    assert codec.encode(copy_value(time)) == codec.encode(time)
+    assert "123456789" in codec.encode(time)
 
 
 def test_dataclass_that_no_reader_can_declare_is_sent() -> None:

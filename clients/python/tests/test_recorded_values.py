@@ -60,6 +60,16 @@ def start_uncached_run(client: Client, run_id: str, handler: Handler) -> Worker:
     return Worker([definition], max_cached_handlers=0)
 
 
+def use_earlier_rules(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Makes the workers that are created later act as those of release 0.4.0."""
+
+    def apply_earlier_rules(_: Execution, convert: Callable[[bool], object]) -> object:
+        return convert(True)
+
+    monkeypatch.setattr(Execution, "apply_rules", apply_earlier_rules)
+    monkeypatch.setattr("mailrun._worker._PROTOCOL_VERSION", 1)
+
+
 @pytest.mark.parametrize("workflow_input", [Parcel(1000), {1: "a", "1": "b"}])
 def test_client_refuses_an_input_that_would_change(
     client: Client, run_id: str, workflow_input: object
@@ -100,8 +110,9 @@ def test_unrecordable_value_parks(
     await_state(client, start_run(catch_errors), status="parked", failure_message=f"*{message}*")
 
 
+@pytest.mark.parametrize("follows_strict_worker", [False, True])
 def test_history_of_the_earlier_rules_replays(
-    client: Client, run_id: str, monkeypatch: pytest.MonkeyPatch
+    client: Client, run_id: str, monkeypatch: pytest.MonkeyPatch, follows_strict_worker: bool
 ) -> None:
     def use_changed_values(context: WorkflowContext) -> list[object]:
         event = context.wait_for(EventKey("outcome", Paid | Voided))
@@ -115,15 +126,17 @@ def test_history_of_the_earlier_rules_replays(
         assert context.step("read", bool, lambda _: event.payload() == outcome)
         return [type(outcome).__name__, time.hour, state]
 
-    def apply_earlier_rules(_: Execution, convert: Callable[[bool], object]) -> object:
-        return convert(True)
-
-    monkeypatch.setattr(Execution, "apply_rules", apply_earlier_rules)
+    worker = start_uncached_run(client, run_id, use_changed_values)
+    if follows_strict_worker:
+        with worker:
+            await_state(client, run_id, waiting_for=["outcome"])
+    use_earlier_rules(monkeypatch)
     with start_uncached_run(client, run_id, use_changed_values):
         client.send(run_id, EventKey("outcome", dict), {"id": "p", "cents": "950"})
         client.send(run_id, EventKey("time", str), "2030-01-01")
         await_state(client, run_id, waiting_for=["signal"])
-        monkeypatch.undo()
+    monkeypatch.undo()
+    with start_uncached_run(client, run_id, use_changed_values):
         client.send(run_id, SIGNAL, None)
         result = client.await_result(run_id, list, timeout=TIMEOUT)
     assert result == ["Voided", 0, {"price": 57.5}]
@@ -216,12 +229,10 @@ def test_closed_mailbox_spans_several_frames(client: Client, run_id: str) -> Non
         assert client.await_result(run_id, list, timeout=TIMEOUT) == list(range(1, 1002))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a history does not say whether release 0.4.0 has read the event",
-)
-def test_deploy_that_breaks_a_union_member_parks_the_replay(client: Client, run_id: str) -> None:
+@pytest.mark.parametrize("follows_earlier_worker", [False, True])
+def test_deploy_that_breaks_a_union_member_parks_the_replay(
+    client: Client, run_id: str, monkeypatch: pytest.MonkeyPatch, follows_earlier_worker: bool
+) -> None:
     @dataclass
     class PaidAsText:
         id: str
@@ -234,6 +245,11 @@ def test_deploy_that_breaks_a_union_member_parks_the_replay(client: Client, run_
         context.wait_for(SIGNAL)
         return type(outcome).__name__
 
+    if follows_earlier_worker:
+        use_earlier_rules(monkeypatch)
+        with start_uncached_run(client, run_id, read_outcome):
+            await_state(client, run_id, waiting_for=["outcome"])
+        monkeypatch.undo()
     with start_uncached_run(client, run_id, read_outcome):
         client.send(run_id, EventKey("outcome", Paid), Paid("p", 950))
         await_state(client, run_id, waiting_for=["signal"])

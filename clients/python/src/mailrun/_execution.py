@@ -90,11 +90,11 @@ class Execution:
         return get_result(self.request_answer({"type": call_type, **arguments}))
 
     def apply_rules(self, convert: Callable[[bool], T]) -> T:
-        """Calls `convert(is_lenient)`, leniently only where an earlier execution has passed."""
+        """Calls `convert(is_lenient)`, leniently only where release 0.4.0 may have passed."""
         try:
             return convert(False)
         except (PayloadEncodeError, PayloadDecodeError):
-            if not self.is_replaying():
+            if not (self.is_in_handler() and self.call("allowsLenientRules")):
                 raise
         return convert(True)
 

@@ -1,6 +1,7 @@
 """Carries the nanoseconds of a time that Java or Go wrote, so that encoding it loses none."""
 
 from datetime import datetime
+from typing import Any, SupportsIndex
 
 
 class NanosecondDatetime(datetime):
@@ -15,6 +16,11 @@ class NanosecondDatetime(datetime):
         value = cls.fromisoformat(text)
         value._extra_digits = extra_digits.ljust(3, "0")
         return value
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        """Serves `copy`, `deepcopy`, `dataclasses.asdict` and `pickle`."""
+        reduced = super().__reduce_ex__(protocol)
+        return reduced[0], reduced[1], (None, {"_extra_digits": getattr(self, "_extra_digits", "")})
 
     def format_exactly(self) -> str:
         # A value that was computed from a decoded one has this class, but no extra digits.

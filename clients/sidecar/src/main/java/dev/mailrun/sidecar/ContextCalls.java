@@ -101,6 +101,8 @@ record ContextCalls(
       case "currentTime" -> JSON.numberNode(context.currentTime().toEpochMilli());
       case "randomUuid" -> JSON.textNode(context.randomUuid().toString());
       case "isLogMuted" -> JSON.booleanNode(((ForeignContext) context).isLogMuted());
+      case "allowsLenientRules" ->
+          JSON.booleanNode(((ForeignContext) context).allowsLenientRules());
       default -> {
         executeAction(call);
         yield JSON.nullNode();

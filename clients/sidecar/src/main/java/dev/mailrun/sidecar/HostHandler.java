@@ -42,7 +42,10 @@ final class HostHandler implements ContextCalls.HostFunctions {
     this.handlerChannel = connection.openChannel();
   }
 
-  EncodedValue runHandler(String workflow, EncodedValue input) {
+  EncodedValue runHandler(String workflow, EncodedValue input, boolean isStrictHost) {
+    if (isStrictHost) {
+      ((ForeignContext) context).declareStrictHost();
+    }
     ((ForeignContext) context).setReplayCostFactor(REPLAY_COST_FACTOR);
     ObjectNode invocation =
         Message.createNode("run")

@@ -115,14 +115,15 @@ public final class Sidecar {
         hello.has("changeIds")
             ? DeclaredChanges.newBuilder().addAllChangeIds(hello.getTexts("changeIds")).build()
             : VersionRules.ALL_CHANGES;
+    boolean isStrictHost = hello.getLong("protocolVersion") >= 2;
     for (Message workflow : hello.getObjects("workflows")) {
-      builder.register(defineWorkflow(workflow, changes, connection));
+      builder.register(defineWorkflow(workflow, changes, connection, isStrictHost));
     }
     return builder;
   }
 
   private static WorkflowDefinition<EncodedValue> defineWorkflow(
-      Message workflow, DeclaredChanges changes, HostConnection connection) {
+      Message workflow, DeclaredChanges changes, HostConnection connection, boolean isStrictHost) {
     String name = workflow.getText("name");
     WorkflowDefinition<EncodedValue> definition =
         WorkflowDefinition.of(
@@ -130,7 +131,7 @@ public final class Sidecar {
                 EncodedValue.class,
                 new ForeignHandler<EncodedValue, EncodedValue>(
                     (context, input) ->
-                        new HostHandler(connection, context).runHandler(name, input),
+                        new HostHandler(connection, context).runHandler(name, input, isStrictHost),
                     changes))
             .withCodec(new ReceivedValueCodec())
             .discardUnread(

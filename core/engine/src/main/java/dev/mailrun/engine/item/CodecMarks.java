@@ -1,7 +1,10 @@
 package dev.mailrun.engine.item;
 
+import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.RunRecordOrBuilder;
+import dev.mailrun.protocol.CodecRecordOrBuilder;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.StartRun;
@@ -40,6 +43,20 @@ public final class CodecMarks {
     return start.hasInput()
         ? start.toBuilder().setInput(markIf(true, start.getInput())).build()
         : start;
+  }
+
+  /** Maintains {@code CodecRecord.strict_host_position}, which a reset can leave too high. */
+  public static void recordHostRules(RunRecord.Builder record, CommitTask commit) {
+    CodecRecordOrBuilder codec = record.getCodecOrBuilder();
+    if (!commit.getHasStrictHost()) {
+      if (codec.hasStrictHostPosition()) {
+        record.getCodecBuilder().clearStrictHostPosition();
+      }
+    } else if (record.hasCodec()
+        && (!codec.hasStrictHostPosition()
+            || commit.getPosition() < codec.getStrictHostPosition())) {
+      record.getCodecBuilder().setStrictHostPosition(commit.getPosition());
+    }
   }
 
   /** Returns whether the last worker of the generation wrote by the rules of an earlier SDK. */

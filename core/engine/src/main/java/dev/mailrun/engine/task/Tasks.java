@@ -290,6 +290,7 @@ public final class Tasks {
       record.setMinWorkerProtocolVersion(
           Math.max(record.getMinWorkerProtocolVersion(), Math.max(codecVersion, 3)));
     }
+    CodecMarks.recordHostRules(record, commit);
     if (commit.hasStatusValue()) {
       record.setStatusValue(run.payloads.replace(record.getStatusValue(), commit.getStatusValue()));
     }

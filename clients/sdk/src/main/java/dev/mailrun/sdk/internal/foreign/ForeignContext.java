@@ -21,6 +21,12 @@ public interface ForeignContext {
   /** Returns whether the handler replays or unwinds, so that its log must be silent. */
   boolean isLogMuted();
 
+  /** States that the host checks each new value by the rules of 0.5.0. Call it first. */
+  void declareStrictHost();
+
+  /** Returns whether the handler unwinds, or replays code that a host of 0.4.0 may have passed. */
+  boolean allowsLenientRules();
+
   /** Throws what {@code startChildren} would throw for an invalid request, and starts nothing. */
   void checkChildren(List<ChildRequest> requests);
 

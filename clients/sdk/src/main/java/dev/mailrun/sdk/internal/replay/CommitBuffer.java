@@ -50,6 +50,7 @@ final class CommitBuffer {
 
   private int undecodableBytes;
   private boolean hasUnrecordedStep;
+  private boolean hasStrictHost;
   private @Nullable Payload statusValue;
 
   /** The number of buffered entries that precede {@link #statusValue}. */
@@ -81,6 +82,7 @@ final class CommitBuffer {
     this.reportsStatusPosition = previous.reportsStatusPosition;
     this.unrecordedKeyScheme = null;
     this.unrecordedCodec = null;
+    this.hasStrictHost = previous.hasStrictHost;
   }
 
   /** Returns commits that can follow those of this buffer, which stays unchanged. */
@@ -111,6 +113,10 @@ final class CommitBuffer {
   /** Returns whether the commits carry a later {@link CodecRecord} than {@code task} has. */
   boolean raisesCodecVersion(Task task) {
     return unrecordedCodec != null && task.getCodec().getVersion() < unrecordedCodec.getVersion();
+  }
+
+  void markStrictHost() {
+    hasStrictHost = true;
   }
 
   void markStepStarted() {
@@ -253,6 +259,9 @@ final class CommitBuffer {
   private Command toCommand(CommitTask.Builder commit) {
     if (unrecordedKeyScheme != null) {
       commit.setKeyScheme(unrecordedKeyScheme);
+    }
+    if (hasStrictHost) {
+      commit.setHasStrictHost(true);
     }
     if (unrecordedCodec != null) {
       commit.setCodec(unrecordedCodec);

@@ -107,6 +107,12 @@ final class HistoryCursor implements ScopedState {
     this.replayCostFactor = replayCostFactor;
   }
 
+  void markStrictHost() {
+    if (getTask().getStateMachineVersion() >= 5) {
+      buffer.markStrictHost();
+    }
+  }
+
   Task getTask() {
     return gate.getTask();
   }

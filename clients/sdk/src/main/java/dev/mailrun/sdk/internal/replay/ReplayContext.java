@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.CloseMailboxEntry;
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyOperation;
 import dev.mailrun.protocol.Limits;
@@ -56,6 +57,7 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
   private final ValueConverter values;
   private final EventDecoder decoder;
   private final TypeToken<?> inputType;
+  private final RandomValues randomValues;
   private final RandomGenerators generators;
   private @Nullable ScopeRunner scopes;
   private @Nullable Logger logger;
@@ -82,6 +84,7 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
     this.waits = new WaitRunner(run.runId(), cursor);
     this.messenger = new RunMessenger(cursor, waits, values, decoder);
     this.markers = new MarkerRecorder(cursor);
+    this.randomValues = new RandomValues(cursor, markers, environment.random());
     this.generators = new RandomGenerators(cursor);
   }
 
@@ -306,13 +309,13 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
 
   @Override
   public RandomGenerator newRandom() {
-    return generators.createGenerator(recordRandomLong());
+    return generators.createGenerator(randomValues.recordLong());
   }
 
   @Override
   public UUID randomUuid() {
-    long versionedBits = (recordRandomLong() & ~0xF000L) | 0x4000L;
-    long variantBits = (recordRandomLong() >>> 2) | Long.MIN_VALUE;
+    long versionedBits = (randomValues.recordLong() & ~0xF000L) | 0x4000L;
+    long variantBits = (randomValues.recordLong() >>> 2) | Long.MIN_VALUE;
     return new UUID(versionedBits, variantBits);
   }
 
@@ -360,6 +363,19 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
   }
 
   @Override
+  public void declareStrictHost() {
+    cursor.markStrictHost();
+  }
+
+  @Override
+  public boolean allowsLenientRules() {
+    CodecRecord codec = cursor.getTask().getCodec();
+    boolean hasStrictWriter =
+        codec.hasStrictHostPosition() && cursor.getPosition() >= codec.getStrictHostPosition();
+    return gate.isUnwinding() || (cursor.isReplaying() && !hasStrictWriter);
+  }
+
+  @Override
   public void setReplayCostFactor(int factor) {
     cursor.setReplayCostFactor(factor);
   }
@@ -376,7 +392,8 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
     Names.requireValid("name", name);
     gate.checkActive();
     if (scopes == null) {
-      List<ScopedState> states = List.of(cursor, stepKeys, waits, messenger, decoder, generators);
+      List<ScopedState> states =
+          List.of(cursor, stepKeys, waits, messenger, decoder, generators, randomValues);
       scopes = new ScopeRunner(cursor, values, stepKeys, states);
     }
     return scopes.runLoop(kind, name, type, initialState, body);
@@ -388,10 +405,6 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
       throw new IllegalArgumentException(parameter + " must be at least 1, but is " + version);
     }
     return markers.selectVersion(changeId, version, retired);
-  }
-
-  private long recordRandomLong() {
-    return markers.recordValue(MarkerKind.MARKER_KIND_RANDOM, environment.random()::nextLong);
   }
 
   private <T> Received<T> toReceived(
