@@ -194,7 +194,13 @@ public final class ValueComparison {
       return left.getTimeZone().hasSameRules(right.getTimeZone()) ? null : " changes its time zone";
     }
     if (expected == null || actual == null || expected.getClass() != actual.getClass()) {
-      return mode == Mode.TRANSFERRED && expected != null && isUntypedCopy(actual)
+      // Unless a reader can declare its type, a decimal would become a double or an integer.
+      boolean losesDecimal =
+          expected instanceof BigDecimal
+              && actual instanceof Number
+              && mode == Mode.TRANSFERRED
+              && decodedClass.getTypeParameters().length == 0;
+      return mode == Mode.TRANSFERRED && expected != null && !losesDecimal && isUntypedCopy(actual)
           ? compareWithOwnCopy(expected)
           : " changes from " + describeClass(expected) + " to " + describeClass(actual);
     }
