@@ -1,8 +1,8 @@
-# After a restore, a child whose ID has a random UUID gets new idempotency keys
+# After a restore, a child whose ID has a random UUID got new idempotency keys
 
 Found by an independent tester, a model, at d1846202.
 
-Status: open; one fix was tried and undone
+Status: fixed at the second attempt
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A run drew a UUID after the backup, and named a child by it. The restored run dr
 
 ## Cause
 
-A random value is stable only once its marker is in the history.
+A random value was stable only once its marker was in the history.
 
 ## The fix that was undone
 
@@ -21,11 +21,15 @@ A random value is stable only once its marker is in the history.
 - Its tester got the same UUID twice in one run, in 10 of 10 runs, from a new worker beside a node of 0.4.0. A replay that skips a scope
   did not know the draws inside it.
 
-## What is left to try
+## Fix
 
-A secret of the cluster, which backups carry and clients never get. The leader gives each task a keyed hash of the run's instance, and the
-SDK derives its values from that, or uses `SecureRandom` without one. The count of draws must then be part of a scope's record.
+The values derive from a secret of the cluster, which backups hold. See [the design](../restored-random-values.md).
 
 ## Test
 
-`RestoredRandomValueTest`, expected to fail.
+`RestoredRandomValueTest` for the values, and `RestoredSecretTest` for the way of the secret through both kinds of backup.
+
+## Cost
+
+One SHA-256 block and 19 bytes for each task, and 3 bytes for each record of a scope. Whoever reads a backup can compute later values.
+Values that were drawn after a backup of 0.4.0, or by a worker of 0.4.0, cannot be repeated.

@@ -45,6 +45,7 @@ import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.RandomSeeds;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
@@ -75,6 +76,7 @@ public final class PartitionEngine {
   private final SlotRange slots;
   private final RunCache cache;
   private final PartitionState state;
+  private final RandomSeeds randomSeeds = new RandomSeeds();
 
   /**
    * Opens a partition without data of earlier releases.
@@ -326,6 +328,10 @@ public final class PartitionEngine {
       RunUpgrader upgrader = state.getContext().upgrader();
       upgrader.describeUnrecordedCodec(task, run, state.getBuilds().getProtocol1ActiveAt());
       task.setFirstWorkerUnknown(upgrader.isFirstWorkerUnknown(run));
+    }
+    ByteString secret = getPolicy().getRandomSecret();
+    if (!secret.isEmpty()) {
+      task.setRandomSeed(randomSeeds.deriveSeed(secret, task.getInstanceId(), run.runId));
     }
     return task.setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, state.getContext()))
         .setStateMachineVersion(state.getContext().policy().getStateMachineVersion());

@@ -36,6 +36,7 @@ public final class Policies {
             (map.getSettings().getRunRetentionMs() == 0 ? settings : map.getSettings())
                 .getErasureTimeoutMs())
         .setScrubNumber(settings.getScrubNumber())
+        .setRandomSecret(settings.getRandomSecret())
         .setSettingsRevision(settings.getRevision())
         .setTimeoutsHeld(settings.getTimeoutsHeld())
         .setAwaitingRestore(settings.getAwaitingRestore())

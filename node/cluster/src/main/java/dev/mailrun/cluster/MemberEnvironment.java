@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * The time, randomness and I/O of a cluster member, which a simulator replaces.
  *
  * @param network the network of the peer port
+ * @param secretRandom cannot be predicted from the values of {@code random}, which clients see
  * @param fileWriter runs blocking work: writes to {@code directory}, and the controller's planning
  * @param onFatalError stops the node; it may be called from any thread
  */
@@ -22,6 +23,7 @@ public record MemberEnvironment(
     TurnScheduler turns,
     Network network,
     RandomGenerator random,
+    RandomGenerator secretRandom,
     MachineClocks clocks,
     DataDirectory directory,
     Executor fileWriter,

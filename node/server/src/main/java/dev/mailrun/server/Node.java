@@ -388,6 +388,7 @@ public final class Node {
             turns,
             environment.networks().peer(),
             environment.random(),
+            environment.secretRandom(),
             environment.clocks(),
             environment.storage().directory(),
             environment.storage().fileWriter(),

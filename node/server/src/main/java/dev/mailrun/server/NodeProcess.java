@@ -190,6 +190,7 @@ public final class NodeProcess implements AutoCloseable {
                 loop,
                 SystemMonotonicClock.createMachineClocks(),
                 random,
+                new SecureRandom(),
                 networks,
                 storage,
                 registry,

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -59,7 +60,7 @@ final class BackupAttempt {
       ObjectNode manifest = takeSnapshots();
       ParallelCalls.runForEach(leaders, leader -> downloadChunks(leader, writer));
       writer.finish(manifest);
-      return manifest;
+      return manifest.without(BackupCommand.RANDOM_SECRET);
     } finally {
       ParallelCalls.runForEach(leaders, leader -> closeSession(leader, backupId) == null);
     }
@@ -81,6 +82,11 @@ final class BackupAttempt {
             .set("settings", cluster.get("settings"));
     BuildsJson.writeBuilds(
         manifest, LastBuilds.selectLast(confirmed.stream().flatMap(BuildsJson::readBuilds)));
+    confirmed.stream()
+        .map(session -> session.get(BackupCommand.RANDOM_SECRET))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(secret -> manifest.set(BackupCommand.RANDOM_SECRET, secret));
     return manifest;
   }
 

@@ -18,6 +18,9 @@ import picocli.CommandLine.Parameters;
 /** {@code mailrun backup}. */
 @Command(description = "Write all runs of a live cluster to one file.")
 public final class BackupCommand extends ClientCommand {
+  /** The field of a manifest that no command prints. */
+  static final String RANDOM_SECRET = "randomSecret";
+
   static final Columns MANIFEST_COLUMNS =
       new Columns()
           .addField("Backup", "backupId")

@@ -77,6 +77,10 @@ public final class RestoreCommand extends ClientCommand {
 
   @Override
   JsonNode execute(ApiClient client) throws IOException, InterruptedException {
+    return ((ObjectNode) restoreBackup(client)).without(BackupCommand.RANDOM_SECRET);
+  }
+
+  private JsonNode restoreBackup(ApiClient client) throws IOException, InterruptedException {
     if (file != null && time == null && sourceClusterId == null) {
       return restoreFile(client, file);
     }
@@ -136,7 +140,7 @@ public final class RestoreCommand extends ClientCommand {
     if (beginRestore(client, manifest)) {
       return false;
     }
-    mergeSettings(client, cluster.path("settings"), backupSettings);
+    mergeSettings(client, cluster.path("settings"), backupSettings, manifest);
     return true;
   }
 
@@ -220,7 +224,8 @@ public final class RestoreCommand extends ClientCommand {
    * Keeps the new cluster from purging runs earlier, or erasing bytes later, than the backup's
    * cluster.
    */
-  private static void mergeSettings(ApiClient client, JsonNode current, JsonNode backupSettings)
+  private static void mergeSettings(
+      ApiClient client, JsonNode current, JsonNode backupSettings, JsonNode manifest)
       throws IOException, InterruptedException {
 
     ObjectNode changes = ApiClient.createObject();
@@ -234,6 +239,10 @@ public final class RestoreCommand extends ClientCommand {
         Math.max(current.path("runRetentionMs").asLong(), changes.path("runRetentionMs").asLong());
     if (changes.path("historyRetentionMs").asLong() > runRetentionMillis) {
       changes.put("historyRetentionMs", runRetentionMillis);
+    }
+    // Restored runs then draw the random values that they drew after the backup.
+    if (manifest.has(BackupCommand.RANDOM_SECRET)) {
+      changes.set(BackupCommand.RANDOM_SECRET, manifest.get(BackupCommand.RANDOM_SECRET));
     }
     if (!changes.isEmpty()) {
       callWithRetry(client, ClusterSettingsCommand.CHANGE.withJson(changes));

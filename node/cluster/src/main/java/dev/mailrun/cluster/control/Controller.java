@@ -196,6 +196,7 @@ final class Controller {
     next = MapForks.assignForkId(next, environment.random());
     next = SettingsEdits.applyReports(next, observations.reportsByGroupId().values());
     next = SettingsEdits.initializeSettings(next);
+    next = SettingsEdits.initializeRandomSecret(next, environment.secretRandom());
     next = SettingsEdits.raiseRunRetention(next);
     applicantsByName.clear();
     if (settledVersion == map.getVersion()

@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.control;
 
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.PartitionInfo;
@@ -29,7 +30,11 @@ final class MapChangeLog {
     if (!after.getMap().getSettings().equals(before.getMap().getSettings())) {
       LOG.info(
           "The cluster settings are {}",
-          after.getMap().getSettings().toString().strip().replace("\n", ", "));
+          SettingsEdits.removeRandomSecret(after.getMap())
+              .getSettings()
+              .toString()
+              .strip()
+              .replace("\n", ", "));
     }
     int version = after.getMap().getStateMachineVersion();
     if (version != before.getMap().getStateMachineVersion()) {

@@ -77,6 +77,12 @@ final class SettingsChange {
       reportError(AdminError.Code.UNAVAILABLE, "Another command has just corrected time");
       return;
     }
+    if (!changes.getRandomSecret().isEmpty() && status.getSettings().getRandomSecret().isEmpty()) {
+      reportError(
+          AdminError.Code.UNAVAILABLE,
+          "randomSecret needs state machine version 5; upgrade every node first");
+      return;
+    }
     if (changes.getChosenVersionsCount() > 0 && !merged.getRestored()) {
       reportError(
           AdminError.Code.FAILED_PRECONDITION,

@@ -1,5 +1,6 @@
 package dev.mailrun.cluster.map;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.wire.GroupReport;
 import dev.mailrun.cluster.wire.SettingsReport;
 import dev.mailrun.protocol.ClusterMap;
@@ -7,8 +8,10 @@ import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
+import dev.mailrun.protocol.RandomSeeds;
 import java.util.Collection;
 import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 
 /**
  * Pure functions that change the settings in the map. None of them changes the map's version.
@@ -22,6 +25,8 @@ public final class SettingsEdits {
   private static final long COPY_REVISION_INCREMENT = 1L << 32;
 
   private static final int RESTORED_STATE_MACHINE_VERSION = 4;
+
+  private static final int RANDOM_SECRET_VERSION = 5;
 
   private SettingsEdits() {}
 
@@ -100,6 +105,26 @@ public final class SettingsEdits {
             .setErasureTimeoutMs(findMaximum(map, ClusterSettings::getErasureTimeoutMs))
             .build();
     return isInitialized(initial) ? changeSettings(map, initial) : map;
+  }
+
+  /** Gives a new or upgraded cluster its {@code random_secret}. */
+  public static ClusterMap initializeRandomSecret(ClusterMap map, RandomGenerator secretRandom) {
+    if (map.getStateMachineVersion() < RANDOM_SECRET_VERSION
+        || !isInitialized(map.getSettings())
+        || !map.getSettings().getRandomSecret().isEmpty()) {
+      return map;
+    }
+    byte[] secret = new byte[RandomSeeds.SEED_BYTES];
+    secretRandom.nextBytes(secret);
+    return changeSettings(
+        map, ClusterSettings.newBuilder().setRandomSecret(ByteString.copyFrom(secret)).build());
+  }
+
+  /** Returns {@code map} as clients and logs may show it. */
+  public static ClusterMap removeRandomSecret(ClusterMap map) {
+    return map.getSettings().getRandomSecret().isEmpty()
+        ? map
+        : map.toBuilder().setSettings(map.getSettings().toBuilder().clearRandomSecret()).build();
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.mailrun.storage.directory.StateDirectory;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.Network;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -15,16 +16,38 @@ import java.util.random.RandomGenerator;
  * Everything through which a {@link Node} reaches the outside. Production and the simulator differ
  * only in what they put here.
  *
+ * @param secretRandom cannot be predicted from the values of {@code random}, which clients see
  * @param onFatalError stops the node; it may be called from any thread
  */
 public record NodeEnvironment(
     EventLoop loop,
     MachineClocks clocks,
     RandomGenerator random,
+    RandomGenerator secretRandom,
     Networks networks,
     Storage storage,
     MeterRegistry meterRegistry,
     Consumer<Throwable> onFatalError) {
+
+  /** Creates the environment of a node that serves no user, and so may have constant secrets. */
+  public NodeEnvironment(
+      EventLoop loop,
+      MachineClocks clocks,
+      RandomGenerator random,
+      Networks networks,
+      Storage storage,
+      MeterRegistry meterRegistry,
+      Consumer<Throwable> onFatalError) {
+    this(
+        loop,
+        clocks,
+        random,
+        new SplittableRandom(0),
+        networks,
+        storage,
+        meterRegistry,
+        onFatalError);
+  }
 
   /**
    * The node's ports.

@@ -7,11 +7,13 @@ import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.server.partition.BackupSession;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -109,7 +111,14 @@ final class BackupRoutes {
                 element.writeNumberField("endSlot", slots.endSlot());
               });
           writeBuilds(json, session.getLastBuilds());
+          writeRandomSecret(json, session.getRandomSecret());
         });
+  }
+
+  static void writeRandomSecret(JsonGenerator json, ByteString secret) throws IOException {
+    if (!secret.isEmpty()) {
+      json.writeStringField("randomSecret", HexFormat.of().formatHex(secret.toByteArray()));
+    }
   }
 
   static void writeBuilds(JsonGenerator json, List<SourceBuild> builds) throws IOException {

@@ -11,6 +11,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.cluster.ClusterAdmin;
 import dev.mailrun.cluster.map.NodeLabels;
 import dev.mailrun.cluster.wire.AdminError;
@@ -27,7 +28,9 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeIntent;
+import dev.mailrun.protocol.RandomSeeds;
 import dev.mailrun.server.backup.BackupService;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +97,8 @@ final class ClusterRoutes {
             "historyRetentionMs",
             "runQuotaBytes",
             "keyBufferTimeoutMs",
-            "erasureTimeoutMs");
+            "erasureTimeoutMs",
+            "randomSecret");
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request
         .getChangeSettingsBuilder()
@@ -103,8 +107,21 @@ final class ClusterRoutes {
         .setHistoryRetentionMs(body.getPositiveLong("historyRetentionMs"))
         .setRunQuotaBytes(body.getPositiveLong("runQuotaBytes"))
         .setKeyBufferTimeoutMs(body.getPositiveLong("keyBufferTimeoutMs"))
-        .setErasureTimeoutMs(body.getPositiveLong("erasureTimeoutMs"));
+        .setErasureTimeoutMs(body.getPositiveLong("erasureTimeoutMs"))
+        .setRandomSecret(parseRandomSecret(body.getString("randomSecret")));
     execute(exchange, request);
+  }
+
+  private static ByteString parseRandomSecret(@Nullable String text) {
+    if (text == null) {
+      return ByteString.EMPTY;
+    }
+    if (text.length() != 2 * RandomSeeds.SEED_BYTES
+        || !text.chars().allMatch(HexFormat::isHexDigit)) {
+      throw Problem.invalidArgument(
+          "randomSecret must have " + 2 * RandomSeeds.SEED_BYTES + " hexadecimal digits");
+    }
+    return ByteString.fromHex(text);
   }
 
   private void changePlacement(Exchange exchange) {

@@ -97,6 +97,7 @@ final class StoredBackupRoutes {
                     json.writeNumberField("rangeCount", rangeCount);
                     ClusterJson.writeSettings(json, manifest.getSettings());
                     BackupRoutes.writeBuilds(json, manifest.getBuilds().getBuildsList());
+                    BackupRoutes.writeRandomSecret(json, manifest.getSettings().getRandomSecret());
                   }));
         });
   }

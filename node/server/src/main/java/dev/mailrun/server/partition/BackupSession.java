@@ -3,10 +3,12 @@ package dev.mailrun.server.partition;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.mailrun.engine.build.LastBuilds;
 import dev.mailrun.engine.restore.BackupExporter;
 import dev.mailrun.engine.restore.RunRowReader;
 import dev.mailrun.protocol.BackupChunk;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.SourceBuild;
 import dev.mailrun.storage.StateStore;
@@ -14,6 +16,7 @@ import dev.mailrun.storage.disk.CorruptionException;
 import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -106,6 +109,15 @@ public final class BackupSession {
   /** Returns the last builds of the session's partitions, once the snapshot is taken. */
   public List<SourceBuild> getLastBuilds() {
     return lastBuilds;
+  }
+
+  /** Returns {@code ClusterSettings.random_secret}, or no bytes if no partition has it. */
+  public ByteString getRandomSecret() {
+    return leaderships.stream()
+        .map(leadership -> leadership.getEngine().getPolicy())
+        .max(Comparator.comparingLong(PartitionPolicy::getSettingsRevision))
+        .map(PartitionPolicy::getRandomSecret)
+        .orElse(ByteString.EMPTY);
   }
 
   public boolean isClosed() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.command.Permission;
@@ -278,7 +279,7 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
     if (frame.hasKnownMapVersion()) {
       ClusterMap map = service.getMap();
       if (map != null && map.getVersion() > frame.getKnownMapVersion()) {
-        getOutput().header.setClusterMap(map);
+        getOutput().header.setClusterMap(SettingsEdits.removeRandomSecret(map));
       }
     }
     if (frame.hasSentNanos()) {

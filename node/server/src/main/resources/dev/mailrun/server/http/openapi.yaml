@@ -1507,11 +1507,19 @@ components:
         rangeCount: {type: integer}
         settings: {$ref: "#/components/schemas/ClusterSettings"}
         builds: {type: array, items: {$ref: "#/components/schemas/Build"}}
+        randomSecret: {$ref: "#/components/schemas/RandomSecret"}
+    RandomSecret:
+      type: string
+      pattern: "^[0-9a-fA-F]{32}$"
+      description: >-
+        The secret from which the random values of handlers derive. Only backups show it, and a
+        restore sets it.
     BackupSession:
       type: object
       required: [time, slotRanges]
       properties:
         time: {type: integer}
+        randomSecret: {$ref: "#/components/schemas/RandomSecret"}
         slotRanges:
           type: array
           items: {$ref: "#/components/schemas/SlotRange"}
@@ -2029,6 +2037,7 @@ components:
         runQuotaBytes: {type: integer, minimum: 1}
         keyBufferTimeoutMs: {type: integer, minimum: 1}
         erasureTimeoutMs: {type: integer, minimum: 1}
+        randomSecret: {$ref: "#/components/schemas/RandomSecret"}
     Cluster:
       type: object
       required:

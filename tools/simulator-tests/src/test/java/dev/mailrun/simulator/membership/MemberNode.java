@@ -88,6 +88,7 @@ final class MemberNode {
             new TurnScheduler(process),
             process,
             process.createRandom(),
+            new SplittableRandom(0),
             new MachineClocks(
                 machine.getClock()::getWallMillis,
                 process::getNanoTime,

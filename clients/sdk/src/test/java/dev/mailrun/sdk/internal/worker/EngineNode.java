@@ -48,6 +48,9 @@ import java.util.function.Supplier;
 final class EngineNode implements Network, KeyValueReader {
   static final long START_MILLIS = 1_800_000_000_000L;
 
+  /** It takes effect with the next change of time. */
+  ByteString randomSecret = ByteString.EMPTY;
+
   final List<ClientFrame> receivedFrames = new ArrayList<>();
   final Set<String> suspectRunIds = new HashSet<>();
 
@@ -109,7 +112,10 @@ final class EngineNode implements Network, KeyValueReader {
         CommandBatch.newBuilder()
             .setEarliest(millis)
             .setLatest(millis)
-            .setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(runQuotaBytes))
+            .setPolicy(
+                PartitionEngine.DEFAULT_POLICY.toBuilder()
+                    .setRunQuotaBytes(runQuotaBytes)
+                    .setRandomSecret(randomSecret))
             .build());
   }
 

@@ -2,25 +2,95 @@ package dev.mailrun.sdk.internal.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mailrun.testing.ExpectedToFail;
+import com.google.protobuf.ByteString;
+import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.Loop;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two nodes with the same log stand for a cluster and its restored backup. */
+/** Two nodes with the same log and secret stand for a cluster and its restored backup. */
 final class RestoredRandomValueTest {
-  @Test
-  @ExpectedToFail(
-      reason = "a random value is stable only once its marker is in the history",
-      messagePattern = "the UUID after the restore")
-  void restoredRunDrawsTheSameUuid() {
-    String sourceUuid = drawUuid();
+  private static final EventKey<Integer> AMOUNT = EventKey.of("amount", Integer.class);
+  private static final int DRAW_COUNT = 6;
 
-    assertThat(drawUuid()).as("the UUID after the restore").isEqualTo(sourceUuid);
+  @Test
+  void restoredRunDrawsTheSameUuidsWhateverItsCacheAndItsFailedAttempts() {
+    Set<UUID> expected = drawUuids("secret", 0, 0, 16);
+
+    assertThat(drawUuids("secret", 0, 2, 0))
+        .hasSize(DRAW_COUNT)
+        .containsExactlyElementsOf(expected);
   }
 
-  private static String drawUuid() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "other"})
+  void equalRunWithoutTheSecretDrawsOtherUuids(String secret) {
+    assertThat(drawUuids(secret, 0, 0, 0))
+        .hasSize(DRAW_COUNT)
+        .doesNotContainAnyElementsOf(drawUuids("secret", 0, 0, 0));
+  }
+
+  /** The records of the earlier iterations have no count, as those of a worker of 0.4.0. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noUuidRepeatsIfTheSecretArrivesDuringTheRun(int earlierEventCount) {
+    assertThat(drawUuids("secret", earlierEventCount, 0, 0)).hasSize(DRAW_COUNT);
+  }
+
+  private static Set<UUID> drawUuids(
+      String secret, int earlierEventCount, int failureCount, int maxCachedHandlers) {
+    Set<UUID> drawn = Collections.synchronizedSet(new LinkedHashSet<>());
+    var attemptCount = new AtomicInteger();
     try (var harness = new WorkerHarness(true)) {
-      harness.run((context, unused) -> context.randomUuid());
-      return harness.getResultJson();
+      harness.setLimits(16, 1 << 24, maxCachedHandlers);
+      setSecret(harness, earlierEventCount == 0 ? secret : "");
+      harness.run(
+          (context, unused) -> {
+            drawn.add(context.randomUuid());
+            context.step(
+                "book",
+                Integer.class,
+                step -> {
+                  if (attemptCount.incrementAndGet() <= failureCount) {
+                    throw new IllegalStateException("unavailable");
+                  }
+                  return 0;
+                });
+            context.loop(
+                "amounts",
+                Integer.class,
+                0,
+                count -> {
+                  context.waitFor(AMOUNT);
+                  drawn.add(context.randomUuid());
+                  return count == 2 ? Loop.exit(count) : Loop.next(count + 1);
+                });
+            drawn.add(context.randomUuid());
+            context.waitFor(AMOUNT);
+            return drawn.add(context.randomUuid());
+          });
+      for (int count = 0; count < failureCount; count++) {
+        harness.advanceTime(Duration.ofHours(1));
+      }
+      for (int count = 1; count <= 4; count++) {
+        harness.send(AMOUNT, 1);
+        if (count == earlierEventCount) {
+          setSecret(harness, secret);
+        }
+      }
     }
+    return drawn;
+  }
+
+  private static void setSecret(WorkerHarness harness, String secret) {
+    harness.update(node -> node.randomSecret = ByteString.copyFromUtf8(secret));
+    harness.advanceTime(Duration.ofMillis(1));
   }
 }
