@@ -20,6 +20,7 @@ that chooses the IDs of its children could otherwise get the seed of another run
 
 The settings are part of the map, which every client receives. `ClientSession` and the controller's log remove the secret, only the admin routes of backups show it,
 and the CLI does not print it. My first plan drew it from the node's generator. That is a `SplittableRandom`, whose state follows from any token in the map, so the environment has a second generator.
+I also first let the controller add the secret to a new cluster. It waits for seconds before its first change, so the first backups had none. The founding map now has it.
 
 ## Which draw is which
 

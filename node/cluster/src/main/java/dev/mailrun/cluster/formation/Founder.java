@@ -7,6 +7,7 @@ import static dev.mailrun.cluster.wire.AdminError.Code.INVALID_ARGUMENT;
 import static dev.mailrun.cluster.wire.AdminError.Code.NOT_ENOUGH_NODES;
 import static dev.mailrun.cluster.wire.AdminError.Code.UNAVAILABLE;
 
+import dev.mailrun.cluster.map.SettingsEdits;
 import dev.mailrun.cluster.peer.SeedClient;
 import dev.mailrun.cluster.placement.InitialPlacement;
 import dev.mailrun.cluster.placement.PlacementRules;
@@ -40,6 +41,7 @@ public final class Founder {
 
   private final SeedClient seedClient;
   private final RandomGenerator random;
+  private final RandomGenerator secretRandom;
   private final InitRequest request;
   private final Consumer<ClusterMap> onFounded;
   private final Consumer<AdminResponse> onError;
@@ -52,11 +54,13 @@ public final class Founder {
   public Founder(
       SeedClient seedClient,
       RandomGenerator random,
+      RandomGenerator secretRandom,
       InitRequest request,
       Consumer<ClusterMap> onFounded,
       Consumer<AdminResponse> onError) {
     this.seedClient = seedClient;
     this.random = random;
+    this.secretRandom = secretRandom;
     this.request = request;
     this.onFounded = onFounded;
     this.onError = onError;
@@ -147,6 +151,10 @@ public final class Founder {
         InitialPlacement.createMap(
             clusterId, listNodes(), getReplicationFactor(), getPartitionCount());
     Founding.Builder founding = Founding.newBuilder().setMap(map);
+    founding
+        .getMapBuilder()
+        .getSettingsBuilder()
+        .setRandomSecret(SettingsEdits.createRandomSecret(map, secretRandom));
     if (request.getForRestore()) {
       founding.getMapBuilder().getSettingsBuilder().setAwaitingRestore(true);
     }

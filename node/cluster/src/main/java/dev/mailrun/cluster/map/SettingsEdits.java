@@ -107,17 +107,22 @@ public final class SettingsEdits {
     return isInitialized(initial) ? changeSettings(map, initial) : map;
   }
 
-  /** Gives a new or upgraded cluster its {@code random_secret}. */
+  /** Returns a new {@code random_secret}, or no bytes if the version of {@code map} has none. */
+  public static ByteString createRandomSecret(ClusterMap map, RandomGenerator secretRandom) {
+    byte[] secret =
+        new byte[map.getStateMachineVersion() < RANDOM_SECRET_VERSION ? 0 : RandomSeeds.SEED_BYTES];
+    secretRandom.nextBytes(secret);
+    return ByteString.copyFrom(secret);
+  }
+
+  /** Gives an upgraded cluster its {@code random_secret}. */
   public static ClusterMap initializeRandomSecret(ClusterMap map, RandomGenerator secretRandom) {
     if (map.getStateMachineVersion() < RANDOM_SECRET_VERSION
-        || !isInitialized(map.getSettings())
         || !map.getSettings().getRandomSecret().isEmpty()) {
       return map;
     }
-    byte[] secret = new byte[RandomSeeds.SEED_BYTES];
-    secretRandom.nextBytes(secret);
-    return changeSettings(
-        map, ClusterSettings.newBuilder().setRandomSecret(ByteString.copyFrom(secret)).build());
+    ByteString secret = createRandomSecret(map, secretRandom);
+    return changeSettings(map, ClusterSettings.newBuilder().setRandomSecret(secret).build());
   }
 
   /** Returns {@code map} as clients and logs may show it. */

@@ -393,7 +393,13 @@ public final class ClusterMember {
     } else if (request.hasInit()) {
       Consumer<ClusterMap> onFounded =
           map -> onResponse.accept(StatusBuilder.describeMap(new Topology(map)));
-      new Founder(seedClient, environment.random(), request.getInit(), onFounded, onResponse)
+      new Founder(
+              seedClient,
+              environment.random(),
+              environment.secretRandom(),
+              request.getInit(),
+              onFounded,
+              onResponse)
           .start(settings.seedAddresses());
     } else {
       onResponse.accept(
