@@ -32,4 +32,4 @@ A reset changes the generation, and so the values. A fork keeps the secret, so i
 
 ## Cost
 
-COST
+Each task costs the leader one SHA-256 block and has 19 more bytes. Each record of a scope has 3 more. No run record grows.
