@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * but O(log n) nodes with its input, so a snapshot is a reference. It is a treap whose priorities
  * are hashes of the keys.
  */
-public final class MemoryTree {
-  public final byte[] key;
-  public final byte[] value;
+final class MemoryTree {
+  final byte[] key;
+  final byte[] value;
   private final int priority;
   private final @Nullable MemoryTree left;
   private final @Nullable MemoryTree right;
@@ -28,7 +28,7 @@ public final class MemoryTree {
     this.right = right;
   }
 
-  public static MemoryTree put(@Nullable MemoryTree tree, byte[] key, byte[] value) {
+  static MemoryTree put(@Nullable MemoryTree tree, byte[] key, byte[] value) {
     if (tree == null) {
       return new MemoryTree(key, value, computePriority(key), null, null);
     }
@@ -64,13 +64,13 @@ public final class MemoryTree {
         removeRange(tree.left, startKey, endKey), removeRange(tree.right, startKey, endKey));
   }
 
-  public static byte @Nullable [] findValue(@Nullable MemoryTree tree, byte[] key) {
+  static byte @Nullable [] findValue(@Nullable MemoryTree tree, byte[] key) {
     MemoryTree node = findCeiling(tree, key);
     return node != null && Arrays.equals(node.key, key) ? node.value : null;
   }
 
   /** Returns the node with the least key at or after {@code key}. */
-  public static @Nullable MemoryTree findCeiling(@Nullable MemoryTree tree, byte[] key) {
+  static @Nullable MemoryTree findCeiling(@Nullable MemoryTree tree, byte[] key) {
     MemoryTree ceiling = null;
     while (tree != null) {
       if (Arrays.compareUnsigned(tree.key, key) >= 0) {

@@ -1,6 +1,9 @@
 package dev.mailrun.engine.store;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ public final class ArchiveRows {
 
   /** The marker of a body that the store has compressed. Only a {@link RowScan} returns it. */
   public static final byte COMPRESSED = 3;
+
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private ArchiveRows() {}
 
@@ -82,7 +88,12 @@ public final class ArchiveRows {
   }
 
   public static boolean isTombstone(byte[] value) {
-    return value[0] == TOMBSTONE;
+    return isTombstone(value, 0);
+  }
+
+  /** Does the same for the value at {@code offset}. */
+  public static boolean isTombstone(byte[] array, int offset) {
+    return array[offset] == TOMBSTONE;
   }
 
   /** Tells a value of ARCHIVED_RUNS from one of RUNS. */
@@ -91,7 +102,12 @@ public final class ArchiveRows {
   }
 
   public static long getTime(byte[] value) {
-    return ByteBuffer.wrap(value).getLong(1);
+    return getTime(value, 0);
+  }
+
+  /** Does the same for the value at {@code offset}. */
+  public static long getTime(byte[] array, int offset) {
+    return (long) LONG_VIEW.get(array, offset + 1);
   }
 
   public static byte[] getBody(byte[] value) {
@@ -104,14 +120,20 @@ public final class ArchiveRows {
    * workflow after the slot and the status.
    */
   public static int getLookupLength(Table table, byte[] key) {
+    return getLookupLength(table, key, 0);
+  }
+
+  /** Does the same for the key that {@code array} has from {@code offset} to its end. */
+  public static int getLookupLength(Table table, byte[] array, int offset) {
+    int keyLength = array.length - offset;
     if (hasWholeKeyLookups(table)) {
-      return key.length;
+      return keyLength;
     }
     int textOffset = 2 * Short.BYTES + (table == Table.ARCHIVED_LABELS ? 0 : 1);
-    if (key.length < textOffset) {
+    if (keyLength < textOffset) {
       return 0;
     }
-    int length = textOffset + ByteBuffer.wrap(key).getChar(textOffset - Short.BYTES);
-    return length <= key.length ? length : 0;
+    int length = textOffset + ByteBuffer.wrap(array).getChar(offset + textOffset - Short.BYTES);
+    return length <= keyLength ? length : 0;
   }
 }

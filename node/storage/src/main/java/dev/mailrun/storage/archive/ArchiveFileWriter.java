@@ -56,9 +56,17 @@ final class ArchiveFileWriter {
   }
 
   void addRow(byte[] storedKey, byte[] value) {
-    recordRow(storedKey, ArchiveRows.getTime(value), value.length);
-    rows.addRow(storedKey, value);
-    compressedValueBytes += Compressor.isCompressed(value) ? value.length : 0;
+    addRow(storedKey, value, 0, value.length);
+  }
+
+  void addRow(byte[] storedKey, Block source, int row) {
+    addRow(storedKey, source.getBytes(), source.getValueOffset(row), source.getValueLength(row));
+  }
+
+  private void addRow(byte[] storedKey, byte[] array, int valueOffset, int valueLength) {
+    recordRow(storedKey, ArchiveRows.getTime(array, valueOffset), valueLength);
+    rows.addRow(storedKey, array, valueOffset, valueLength);
+    compressedValueBytes += array[valueOffset] == ArchiveRows.COMPRESSED ? valueLength : 0;
     if (rows.getSizeBytes() >= blockBytes) {
       endBlock();
     }

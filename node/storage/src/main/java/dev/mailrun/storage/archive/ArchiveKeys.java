@@ -9,6 +9,8 @@ final class ArchiveKeys {
   /** Follows the keys of all tables. */
   static final byte[] END = {-1};
 
+  private static final Table[] TABLES = ArchiveRows.TABLES.toArray(Table[]::new);
+
   private ArchiveKeys() {}
 
   static int getSlot(byte[] storedKey) {
@@ -27,9 +29,9 @@ final class ArchiveKeys {
 
   /** Returns the length of the prefix that filters have, or 0 if the key is shorter. */
   static int getLookupLength(byte[] storedKey) {
-    for (Table table : ArchiveRows.TABLES) {
+    for (Table table : TABLES) {
       if (table.getFormatId() == storedKey[0]) {
-        int length = ArchiveRows.getLookupLength(table, StoreKeys.decodeKey(storedKey));
+        int length = ArchiveRows.getLookupLength(table, storedKey, 1);
         return length == 0 ? 0 : 1 + length;
       }
     }

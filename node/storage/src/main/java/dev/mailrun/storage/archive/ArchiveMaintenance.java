@@ -112,12 +112,12 @@ final class ArchiveMaintenance {
     }
     FileSet set = state.getLatest().getSet(kind);
     MergingCursor rows =
-        new FileSet(null, set.sealing(), List.of(), set.horizons())
+        new FileSet(StagedRows.EMPTY, set.sealing(), List.of(), set.horizons())
             .openCursor(ArchiveKeys.END, /* keepsTombstones= */ true);
     ArchiveFileWriter writer = createWriter(kind, log.rowCount);
     try {
       for (boolean found = rows.seek(new byte[0]); found; found = rows.next()) {
-        writer.addRow(rows.getKey(), rows.getValue());
+        rows.copyRowTo(writer);
       }
       ArchiveFile file = writer.finishFile();
       changeState.accept(() -> state.finishSeal(kind, log, file));

@@ -9,9 +9,7 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
 import dev.mailrun.protocol.SlotRange;
-import dev.mailrun.storage.MemoryTree;
 import dev.mailrun.storage.StateStore;
-import dev.mailrun.storage.StoreKeys;
 import dev.mailrun.storage.disk.Disk;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -74,12 +72,12 @@ final class ArchiveState {
 
   private FileSet recoverSet(FileKind kind, List<LiveFile> files) {
     logsByKind.put(kind, new StagingLog());
-    var staged = new AtomicReference<@Nullable MemoryTree>();
+    var staged = new AtomicReference<>(StagedRows.EMPTY);
     ArchiveManifest.readLog(
         inner, kind, (sequence, rows) -> staged.set(stageRows(kind, staged.get(), sequence, rows)));
     return new FileSet(
         staged.get(),
-        null,
+        StagedRows.EMPTY,
         files.stream().filter(live -> live.file.kind == kind).toList(),
         ArchiveManifest.readHorizons(inner, kind));
   }
@@ -106,22 +104,21 @@ final class ArchiveState {
     for (FileKind kind : FileKind.values()) {
       FileSet set = version.getSet(kind);
       Horizons horizons = set.horizons();
-      var rows = new Block.Builder();
+      List<Mutation> puts = new ArrayList<>();
       for (Mutation mutation : mutations) {
         if (mutation.table() == Table.ARCHIVE_EXPIRY) {
           ArchiveExpiry expiry = ArchiveExpiry.decode(mutation);
           long time = kind == FileKind.RUNS ? expiry.runHorizon() : expiry.historyHorizon();
           horizons = horizons.withTime(expiry.slots(), earlier -> Math.max(earlier, time));
         } else if (FileKind.forTable(mutation.table()) == kind) {
-          rows.addRow(
-              StoreKeys.encodeKey(mutation.table(), mutation.key()),
-              requireNonNull(mutation.value(), "only a tombstone deletes an archived row"));
+          puts.add(mutation);
         }
       }
       if (!horizons.equals(set.horizons())) {
         ArchiveManifest.putHorizons(batch, kind, horizons);
       }
-      MemoryTree staged = logRows(kind, set.staged(), version.sequence(), rows, batch);
+      StagedRows staged =
+          logRows(kind, set.staged(), version.sequence(), Block.encodeMutations(puts), batch);
       version = version.withSet(kind, set.withHorizons(horizons).withStaged(staged, set.sealing()));
     }
     commitVersion(version, batch);
@@ -137,7 +134,7 @@ final class ArchiveState {
     for (FileKind kind : FileKind.values()) {
       FileSet set = version.getSet(kind);
       var keptRows = new Block.Builder();
-      var source = new StagedRows(set.staged());
+      RowSource source = set.staged().openCursor();
       for (source.seek(new byte[0]); source.getKey() != null; source.next()) {
         byte[] key = requireNonNull(source.getKey());
         if (!slots.contains(ArchiveKeys.getSlot(key))) {
@@ -145,14 +142,15 @@ final class ArchiveState {
         }
       }
       takeLog(kind).sequences.forEach(number -> ArchiveManifest.deleteLog(batch, kind, number));
-      MemoryTree staged = logRows(kind, null, version.sequence(), keptRows, batch);
+      StagedRows staged =
+          logRows(kind, StagedRows.EMPTY, version.sequence(), keptRows.takeBytes(), batch);
       List<LiveFile> files = set.files().stream().map(live -> live.withoutSlots(slots)).toList();
       files.stream()
           .filter(live -> !set.files().contains(live))
           .forEach(live -> ArchiveManifest.putFile(batch, live));
       Horizons horizons = set.horizons().withTime(slots, _ -> 0);
       ArchiveManifest.putHorizons(batch, kind, horizons);
-      version = version.withSet(kind, new FileSet(staged, null, files, horizons));
+      version = version.withSet(kind, new FileSet(staged, StagedRows.EMPTY, files, horizons));
     }
     commitVersion(version, batch);
   }
@@ -160,7 +158,7 @@ final class ArchiveState {
   /** Moves the staged rows to {@link FileSet#sealing}, and returns their writes. */
   StagingLog beginSeal(FileKind kind) {
     FileSet set = latest.getSet(kind);
-    publishVersion(latest.withSet(kind, set.withStaged(null, set.staged())));
+    publishVersion(latest.withSet(kind, set.withStaged(StagedRows.EMPTY, set.staged())));
     return takeLog(kind);
   }
 
@@ -171,7 +169,8 @@ final class ArchiveState {
     FileSet set = latest.getSet(kind);
     LiveFile added =
         file == null ? null : new LiveFile(file, log.sequences.getLast(), new BitSet());
-    commitFiles(latest, kind, set.withStaged(set.staged(), null), List.of(), added, batch);
+    commitFiles(
+        latest, kind, set.withStaged(set.staged(), StagedRows.EMPTY), List.of(), added, batch);
   }
 
   /** Adds {@code file} as the latest. It has no key of a staged row. */
@@ -236,30 +235,21 @@ final class ArchiveState {
     return requireNonNull(logsByKind.put(kind, new StagingLog()));
   }
 
-  private @Nullable MemoryTree logRows(
-      FileKind kind,
-      @Nullable MemoryTree staged,
-      long sequence,
-      Block.Builder rows,
-      WriteBatch batch) {
-    if (rows.getSizeBytes() == 0) {
+  private StagedRows logRows(
+      FileKind kind, StagedRows staged, long sequence, byte[] encoded, WriteBatch batch) {
+    if (encoded.length == 0) {
       return staged;
     }
-    byte[] encoded = rows.takeBytes();
     ArchiveManifest.putLog(batch, kind, sequence, encoded);
     return stageRows(kind, staged, sequence, encoded);
   }
 
-  private @Nullable MemoryTree stageRows(
-      FileKind kind, @Nullable MemoryTree staged, long sequence, byte[] encoded) {
+  private StagedRows stageRows(FileKind kind, StagedRows staged, long sequence, byte[] encoded) {
     var rows = new Block(encoded);
     StagingLog log = getLog(kind);
     log.sequences.add(sequence);
     log.sizeBytes += encoded.length;
     log.rowCount += rows.getRowCount();
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      staged = MemoryTree.put(staged, rows.getKey(row), rows.getValue(row));
-    }
-    return staged;
+    return staged.withRows(rows);
   }
 }

@@ -218,7 +218,9 @@ public class ArchiveStore implements StateStore {
     runLocked(
         writeLock,
         () -> {
-          batch.replaceValues(ArchiveRows::isArchiveTable, this::compressValue);
+          if (!batch.isFromLeader()) {
+            batch.replaceValues(ArchiveRows::isArchiveTable, this::compressValue);
+          }
           List<Mutation> mutations = new ArrayList<>(batch.getMutations());
           mutations.removeIf(mutation -> !isArchiveMutation(mutation));
           WriteBatch rest = batch.copyWithout(ArchiveStore::isArchiveMutation);
@@ -391,7 +393,7 @@ public class ArchiveStore implements StateStore {
         () -> {
           sealRows(1);
           ArchiveVersion version = state.getLatest();
-          if (version.runs().staged() == null && version.histories().staged() == null) {
+          if (!version.hasStagedRows()) {
             runLocked(writeLock, scrubs::beginScrub);
             maintenance.beginScrub(version);
             scrubPreparation = preparation;
@@ -486,10 +488,7 @@ public class ArchiveStore implements StateStore {
     }
     mergeDebtBytes.computeIfPresent(
         kind, (_, debtBytes) -> hasMerges.get() ? Math.max(0, debtBytes - copiedBytes.get()) : 0);
-    ArchiveVersion version = state.getLatest();
-    if (hasMerges.get()
-        || version.runs().staged() != null
-        || version.histories().staged() != null) {
+    if (hasMerges.get() || state.getLatest().hasStagedRows()) {
       isMaintenanceDue = true;
     }
   }

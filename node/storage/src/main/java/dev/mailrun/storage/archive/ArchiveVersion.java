@@ -22,6 +22,10 @@ record ArchiveVersion(long sequence, FileSet runs, FileSet histories) {
     return new ArchiveVersion(sequence + 1, runs, histories);
   }
 
+  boolean hasStagedRows() {
+    return !runs.staged().isEmpty() || !histories.staged().isEmpty();
+  }
+
   Stream<LiveFile> streamFiles() {
     return Stream.concat(runs.files().stream(), histories.files().stream());
   }

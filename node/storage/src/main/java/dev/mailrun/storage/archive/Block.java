@@ -1,28 +1,58 @@
 package dev.mailrun.storage.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Varints;
+import dev.mailrun.engine.store.WriteBatch.Mutation;
+import dev.mailrun.storage.StoreKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A sequence of rows, each a length-prefixed key and a length-prefixed value. In a file they are
  * sorted, and a key starts with the format ID of its table.
  */
 final class Block {
+  /** Returns the rows of {@code puts} in their order, with the keys of {@link StoreKeys}. */
+  static byte[] encodeMutations(List<Mutation> puts) {
+    int sizeBytes = 0;
+    for (Mutation put : puts) {
+      sizeBytes += computeRowBytes(1 + put.key().length, put.length());
+    }
+    ByteBuffer output = ByteBuffer.allocate(sizeBytes);
+    for (Mutation put : puts) {
+      byte[] array = requireNonNull(put.array(), "only a tombstone deletes an archived row");
+      Varints.write(output, 1 + put.key().length);
+      output.put((byte) put.table().getFormatId()).put(put.key());
+      Varints.write(output, put.length());
+      output.put(array, put.offset(), put.length());
+    }
+    return output.array();
+  }
+
+  private static int computeRowBytes(int keyLength, int valueLength) {
+    return Varints.getPrefixedSize(keyLength) + Varints.getPrefixedSize(valueLength);
+  }
+
   /** Appends rows. */
   static final class Builder {
     private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     void addRow(byte[] key, byte[] value) {
-      int rowBytes = Varints.getPrefixedSize(key.length) + Varints.getPrefixedSize(value.length);
+      addRow(key, value, 0, value.length);
+    }
+
+    void addRow(byte[] key, byte[] array, int valueOffset, int valueLength) {
+      int rowBytes = computeRowBytes(key.length, valueLength);
       if (buffer.remaining() < rowBytes) {
         buffer = ByteBuffer.allocate(2 * buffer.position() + rowBytes).put(buffer.flip());
       }
       Varints.write(buffer, key.length);
       buffer.put(key);
-      Varints.write(buffer, value.length);
-      buffer.put(value);
+      Varints.write(buffer, valueLength);
+      buffer.put(array, valueOffset, valueLength);
     }
 
     int getSizeBytes() {
@@ -88,14 +118,26 @@ final class Block {
     return copyField(BOUNDS_PER_ROW * row + 2);
   }
 
+  /** Returns the array that the offsets refer to, which the caller must not modify. */
+  byte[] getBytes() {
+    return bytes;
+  }
+
+  int getValueOffset(int row) {
+    return bounds[BOUNDS_PER_ROW * row + 2];
+  }
+
   int getValueLength(int row) {
     return bounds[BOUNDS_PER_ROW * row + 3] - bounds[BOUNDS_PER_ROW * row + 2];
   }
 
   /** Returns the time in the value of an archived row, without a copy of its body. */
   long getValueTime(int row) {
-    int start = bounds[BOUNDS_PER_ROW * row + 2];
-    return ArchiveRows.getTime(Arrays.copyOfRange(bytes, start, start + ArchiveRows.HEADER_BYTES));
+    return ArchiveRows.getTime(bytes, getValueOffset(row));
+  }
+
+  boolean hasTombstone(int row) {
+    return ArchiveRows.isTombstone(bytes, getValueOffset(row));
   }
 
   /** Returns the first row at or after {@code key}, or the number of rows. */
@@ -103,15 +145,43 @@ final class Block {
     int low = 0;
     for (int high = getRowCount(); low < high; ) {
       int middle = (low + high) >>> 1;
-      int start = bounds[BOUNDS_PER_ROW * middle];
-      int end = bounds[BOUNDS_PER_ROW * middle + 1];
-      if (Arrays.compareUnsigned(bytes, start, end, key, 0, key.length) < 0) {
+      if (compareKey(middle, key) < 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low;
+  }
+
+  int compareKey(int row, byte[] key) {
+    return compareKey(row, key, 0, key.length);
+  }
+
+  /** Compares the keys of two rows. */
+  int compareRows(int row, int otherRow) {
+    int boundIndex = BOUNDS_PER_ROW * otherRow;
+    return compareKey(row, bytes, bounds[boundIndex], bounds[boundIndex + 1]);
+  }
+
+  private int compareKey(int row, byte[] array, int start, int end) {
+    int boundIndex = BOUNDS_PER_ROW * row;
+    return Arrays.compareUnsigned(
+        bytes, bounds[boundIndex], bounds[boundIndex + 1], array, start, end);
+  }
+
+  /** Returns {@link #computePrefix} of a row's key. */
+  int getKeyPrefix(int row) {
+    return computePrefix(bytes, bounds[BOUNDS_PER_ROW * row], bounds[BOUNDS_PER_ROW * row + 1]);
+  }
+
+  /** Returns the first four bytes of the key from {@code start} to {@code end}, padded with 0. */
+  static int computePrefix(byte[] array, int start, int end) {
+    int prefix = 0;
+    for (int offset = start; offset < start + Integer.BYTES; offset++) {
+      prefix = prefix << Byte.SIZE | (offset < end ? Byte.toUnsignedInt(array[offset]) : 0);
+    }
+    return prefix;
   }
 
   private byte[] copyField(int boundIndex) {

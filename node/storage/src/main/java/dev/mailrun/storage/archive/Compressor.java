@@ -2,6 +2,7 @@ package dev.mailrun.storage.archive;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.mailrun.engine.store.ArchiveRows;
 import java.nio.ByteBuffer;
 
@@ -12,7 +13,19 @@ public final class Compressor implements AutoCloseable {
 
   private static final int LEVEL = 1;
 
-  private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+  /**
+   * A smaller input does not repay a Huffman table: {@link #SMALL_INPUT_LEVEL}, which has none,
+   * gives it about the same size in half the time. See journal/storms.md.
+   */
+  private static final int MIN_HUFFMAN_BYTES = 4 << 10;
+
+  private static final int SMALL_INPUT_LEVEL = -1;
+
+  /** Creating a context takes longer than decompressing a small value. */
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSION_CONTEXTS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private final ZstdCompressCtx context = new ZstdCompressCtx();
   private ByteBuffer valueBuffer = ByteBuffer.allocate(0);
 
   /** Returns the stored form of a {@code value} of {@link ArchiveRows}. */
@@ -33,7 +46,7 @@ public final class Compressor implements AutoCloseable {
     return stored;
   }
 
-  static boolean isCompressed(byte[] stored) {
+  private static boolean isCompressed(byte[] stored) {
     return stored[0] == ArchiveRows.COMPRESSED;
   }
 
@@ -56,6 +69,7 @@ public final class Compressor implements AutoCloseable {
   /** Appends the compressed {@code source} to {@code target}. Both have an array from index 0. */
   @SuppressWarnings("ByteBufferBackingArray")
   void compressInto(ByteBuffer source, ByteBuffer target) {
+    context.setLevel(source.remaining() < MIN_HUFFMAN_BYTES ? SMALL_INPUT_LEVEL : LEVEL);
     int sizeBytes =
         context.compressByteArray(
             target.array(),
@@ -79,8 +93,15 @@ public final class Compressor implements AutoCloseable {
 
   /** The library throws an exception for invalid input. */
   private static void decompressInto(byte[] source, int offset, byte[] target, int targetOffset) {
-    Zstd.decompressByteArray(
-        target, targetOffset, target.length - targetOffset, source, offset, source.length - offset);
+    DECOMPRESSION_CONTEXTS
+        .get()
+        .decompressByteArray(
+            target,
+            targetOffset,
+            target.length - targetOffset,
+            source,
+            offset,
+            source.length - offset);
   }
 
   @Override

@@ -24,6 +24,7 @@ final class FileCursor implements RowSource {
   private final Horizons horizons;
   private final byte[] endKey;
   private final int maxBlockBytes;
+  private final boolean hasOnlyLiveRows;
   private @Nullable Node index;
   private @Nullable Node rows;
 
@@ -44,6 +45,7 @@ final class FileCursor implements RowSource {
     this.live = live;
     this.horizons = horizons;
     this.endKey = endKey;
+    hasOnlyLiveRows = live.hasOnlyLiveRows(horizons);
   }
 
   @Override
@@ -52,7 +54,7 @@ final class FileCursor implements RowSource {
         || Arrays.compareUnsigned(storedKey, gapStartKey) < 0
         || (key != null && Arrays.compareUnsigned(storedKey, key) > 0)) {
       gapStartKey = storedKey;
-      seekLiveRow(storedKey);
+      seekLiveRow(storedKey, false);
     }
   }
 
@@ -62,13 +64,13 @@ final class FileCursor implements RowSource {
     Block block = requireNonNull(rows).block;
     gapStartKey = null;
     if (++row == block.getRowCount()) {
-      seekLiveRow(Arrays.copyOf(current, current.length + 1));
+      seekLiveRow(Arrays.copyOf(current, current.length + 1), false);
       previousRows = null;
       return;
     }
     key = block.getKey(row);
     if (ArchiveKeys.getSlot(key) != liveSlot || Arrays.compareUnsigned(key, endKey) >= 0) {
-      seekLiveRow(key);
+      seekLiveRow(key, true);
     }
   }
 
@@ -78,11 +80,16 @@ final class FileCursor implements RowSource {
   }
 
   @Override
-  public byte[] getValue() {
+  public Block readBlock() {
     Node node = requireNonNull(rows);
     return node.lacksLastValue && row == node.block.getRowCount() - 1
-        ? readNode(node.parent, node.number).block.getValue(row)
-        : node.block.getValue(row);
+        ? readNode(node.parent, node.number).block
+        : node.block;
+  }
+
+  @Override
+  public int getRow() {
+    return row;
   }
 
   @Override
@@ -95,12 +102,13 @@ final class FileCursor implements RowSource {
     return blockReadCount;
   }
 
-  private void seekLiveRow(byte[] firstKey) {
+  /** With {@code isAtRow}, {@code firstKey} is that of the current row. */
+  private void seekLiveRow(byte[] firstKey, boolean isAtRow) {
     key = firstKey;
-    boolean isAtRow = false;
     while (key != null && Arrays.compareUnsigned(key, endKey) < 0) {
       int slot = ArchiveKeys.getSlot(key);
-      liveSlot = slot == liveSlot ? slot : live.findLiveSlot(slot, Slots.COUNT, horizons);
+      boolean isLive = slot == liveSlot || (isAtRow && hasOnlyLiveRows);
+      liveSlot = isLive ? slot : live.findLiveSlot(slot, Slots.COUNT, horizons);
       if (liveSlot != slot) {
         key =
             liveSlot < 0

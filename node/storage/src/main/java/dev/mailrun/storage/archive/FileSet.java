@@ -3,11 +3,9 @@ package dev.mailrun.storage.archive;
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.storage.MemoryTree;
 import dev.mailrun.storage.StateStore;
 import dev.mailrun.storage.StoreKeys;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param sealing earlier such rows, whose file is being written
  * @param files from the earliest to the latest
  */
-record FileSet(
-    @Nullable MemoryTree staged,
-    @Nullable MemoryTree sealing,
-    List<LiveFile> files,
-    Horizons horizons) {
+record FileSet(StagedRows staged, StagedRows sealing, List<LiveFile> files, Horizons horizons) {
 
-  FileSet withStaged(@Nullable MemoryTree newStaged, @Nullable MemoryTree newSealing) {
+  static FileSet createForFiles(List<LiveFile> files, Horizons horizons) {
+    return new FileSet(StagedRows.EMPTY, StagedRows.EMPTY, files, horizons);
+  }
+
+  FileSet withStaged(StagedRows newStaged, StagedRows newSealing) {
     return new FileSet(newStaged, newSealing, files, horizons);
   }
 
@@ -40,8 +38,8 @@ record FileSet(
   byte @Nullable [] readValue(Table table, byte[] key, boolean mayBlock) {
     byte[] storedKey = StoreKeys.encodeKey(table, key);
     int slot = StoreKeys.decodeSlot(key);
-    byte[] value = MemoryTree.findValue(staged, storedKey);
-    value = value == null ? MemoryTree.findValue(sealing, storedKey) : value;
+    byte[] value = staged.findValue(storedKey);
+    value = value == null ? sealing.findValue(storedKey) : value;
     int lookupLength = ArchiveRows.getLookupLength(table, key);
     long hash = KeyFilter.computeHash(storedKey, 1 + lookupLength);
     for (int index = files.size() - 1; index >= 0 && value == null; index--) {
@@ -62,8 +60,8 @@ record FileSet(
 
   MergingCursor openCursor(byte[] storedEndKey, boolean keepsTombstones) {
     List<RowSource> sources = new ArrayList<>();
-    sources.add(new StagedRows(staged));
-    sources.add(new StagedRows(sealing));
+    sources.add(staged.openCursor());
+    sources.add(sealing.openCursor());
     files
         .reversed()
         .forEach(live -> sources.add(new FileCursor(live, horizons, storedEndKey, files.size())));
@@ -73,10 +71,11 @@ record FileSet(
   /** Returns a lower bound of the next slot with a row of {@code table}, without a read. */
   int skipEmptySlots(Table table, int firstSlot) {
     int slot = Slots.COUNT;
-    for (MemoryTree tree : Arrays.asList(staged, sealing)) {
-      MemoryTree node = MemoryTree.findCeiling(tree, StoreKeys.encodeSlotStart(table, firstSlot));
-      if (node != null && node.key[0] == table.getFormatId()) {
-        slot = Math.min(slot, ArchiveKeys.getSlot(node.key));
+    for (RowSource rows : List.of(staged.openCursor(), sealing.openCursor())) {
+      rows.seek(StoreKeys.encodeSlotStart(table, firstSlot));
+      byte[] key = rows.getKey();
+      if (key != null && key[0] == table.getFormatId()) {
+        slot = Math.min(slot, ArchiveKeys.getSlot(key));
       }
     }
     for (int index = files.size() - 1; index >= 0 && slot > firstSlot; index--) {

@@ -65,6 +65,10 @@ final class LiveFile {
         deleted);
   }
 
+  boolean hasOnlyLiveRows(Horizons horizons) {
+    return deletedSlots.isEmpty() && file.summary.getMinTime() > horizons.getMaxTime();
+  }
+
   boolean hasSlot(int slot) {
     return !deletedSlots.get(slot);
   }
@@ -94,7 +98,7 @@ final class LiveFile {
   /** Returns the size after a rewrite, if the times of each slot's rows are evenly spread. */
   long estimateLiveBytes(Horizons horizons) {
     SlotSummary summary = file.summary;
-    if (deletedSlots.isEmpty() && summary.getMinTime() > horizons.getMaxTime()) {
+    if (hasOnlyLiveRows(horizons)) {
       return file.sizeBytes;
     }
     double rowBytes = 0;

@@ -26,7 +26,7 @@ final class Merge {
     this.writer = writer;
     // Even the first file keeps its tombstones, since an import may yet add earlier files.
     rows =
-        new FileSet(null, null, inputs, set.horizons())
+        FileSet.createForFiles(inputs, set.horizons())
             .openCursor(ArchiveKeys.END, /* keepsTombstones= */ true);
   }
 
@@ -47,8 +47,7 @@ final class Merge {
     }
     long copiedBytes = 0;
     for (; hasRow && copiedBytes < maxBytes; hasRow = rows.next()) {
-      writer.addRow(rows.getKey(), rows.getValue());
-      copiedBytes += rows.getKey().length + rows.getValue().length;
+      copiedBytes += rows.copyRowTo(writer);
     }
     return copiedBytes;
   }

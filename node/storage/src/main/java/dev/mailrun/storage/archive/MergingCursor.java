@@ -2,7 +2,6 @@ package dev.mailrun.storage.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.mailrun.engine.store.ArchiveRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,18 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Yields the latest row of each key in several sources, unless that has expired. */
 final class MergingCursor {
-  private final List<RowSource> sources;
+  private final RowSource[] sources;
   private final Horizons horizons;
   private final byte[] endKey;
   private final boolean keepsTombstones;
-  private List<RowSource> activeSources = List.of();
+  private RowSource[] activeSources = {};
   private byte @Nullable [] key;
-  private byte[] value = {};
+  private Block block = new Block(new byte[0]);
+  private int row;
 
   /** {@code sources} are in the order from the latest to the earliest. */
   MergingCursor(
       List<RowSource> sources, Horizons horizons, byte[] endKey, boolean keepsTombstones) {
-    this.sources = sources;
+    this.sources = sources.toArray(RowSource[]::new);
     this.horizons = horizons;
     this.endKey = endKey;
     this.keepsTombstones = keepsTombstones;
@@ -40,7 +40,7 @@ final class MergingCursor {
         candidates.add(source);
       }
     }
-    return seekInSources(storedKey, candidates);
+    return seekInSources(storedKey, candidates.toArray(RowSource[]::new));
   }
 
   boolean next() {
@@ -54,7 +54,13 @@ final class MergingCursor {
 
   /** Returns the stored form. */
   byte[] getValue() {
-    return value;
+    return block.getValue(row);
+  }
+
+  /** Adds the current row to {@code writer}, and returns its size. */
+  int copyRowTo(ArchiveFileWriter writer) {
+    writer.addRow(getKey(), block, row);
+    return getKey().length + block.getValueLength(row);
   }
 
   long getBlockReadCount() {
@@ -65,9 +71,11 @@ final class MergingCursor {
     return readCount;
   }
 
-  private boolean seekInSources(byte[] storedKey, List<RowSource> candidates) {
+  private boolean seekInSources(byte[] storedKey, RowSource[] candidates) {
     activeSources = candidates;
-    candidates.forEach(source -> source.seek(storedKey));
+    for (RowSource source : candidates) {
+      source.seek(storedKey);
+    }
     return findVisibleRow();
   }
 
@@ -86,9 +94,10 @@ final class MergingCursor {
         key = null;
         return false;
       }
-      value = latest.getValue();
-      if (ArchiveRows.getTime(value) > horizons.getTime(ArchiveKeys.getSlot(leastKey))
-          && (keepsTombstones || !ArchiveRows.isTombstone(value))) {
+      block = latest.readBlock();
+      row = latest.getRow();
+      if (block.getValueTime(row) > horizons.getTime(ArchiveKeys.getSlot(leastKey))
+          && (keepsTombstones || !block.hasTombstone(row))) {
         key = leastKey;
         return true;
       }

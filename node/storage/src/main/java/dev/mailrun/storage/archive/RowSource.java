@@ -12,7 +12,15 @@ interface RowSource {
   /** Returns the key of the current row, or null at the end. The caller must not change it. */
   byte @Nullable [] getKey();
 
-  byte[] getValue();
+  /** Returns the block that has the current row, with its value. */
+  Block readBlock();
+
+  /** Returns the number of the current row in its block. */
+  int getRow();
+
+  default byte[] getValue() {
+    return readBlock().getValue(getRow());
+  }
 
   default long getBlockReadCount() {
     return 0;

@@ -1,11 +1,11 @@
 package dev.mailrun.storage.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.mailrun.protocol.SlotRange;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -15,37 +15,28 @@ import java.util.stream.IntStream;
 final class SlotSummary {
   /** Collects the rows of a file. */
   static final class Builder {
-    private final Map<Integer, LongSummaryStatistics> timesBySlot = new TreeMap<>();
-    private final Map<Integer, Long> sizesBySlot = new HashMap<>();
-    private LongSummaryStatistics times = new LongSummaryStatistics();
-    private int slot = -1;
-    private long sizeBytes;
-
-    void addRow(int rowSlot, long time, int rowBytes) {
-      if (rowSlot != slot) {
-        endSlot();
-        slot = rowSlot;
-        times = timesBySlot.computeIfAbsent(slot, _ -> new LongSummaryStatistics());
-      }
-      times.accept(time);
-      sizeBytes += rowBytes;
+    private static final class Entry {
+      long minTime = Long.MAX_VALUE;
+      long maxTime = Long.MIN_VALUE;
+      long sizeBytes;
     }
 
-    private void endSlot() {
-      sizesBySlot.merge(slot, sizeBytes, Long::sum);
-      sizeBytes = 0;
+    private final Map<Integer, Entry> entriesBySlot = new HashMap<>();
+
+    void addRow(int slot, long time, int rowBytes) {
+      Entry entry = entriesBySlot.computeIfAbsent(slot, _ -> new Entry());
+      entry.minTime = Math.min(entry.minTime, time);
+      entry.maxTime = Math.max(entry.maxTime, time);
+      entry.sizeBytes += rowBytes;
     }
 
     byte[] encode() {
-      endSlot();
-      ByteBuffer output = ByteBuffer.allocate(timesBySlot.size() * ENTRY_BYTES);
-      timesBySlot.forEach(
-          (usedSlot, slotTimes) ->
-              output
-                  .putChar((char) usedSlot.intValue())
-                  .putLong(slotTimes.getMin())
-                  .putLong(slotTimes.getMax())
-                  .putFloat(sizesBySlot.getOrDefault(usedSlot, 0L).floatValue()));
+      ByteBuffer output = ByteBuffer.allocate(entriesBySlot.size() * ENTRY_BYTES);
+      for (int slot : entriesBySlot.keySet().stream().mapToInt(key -> key).sorted().toArray()) {
+        Entry entry = requireNonNull(entriesBySlot.get(slot));
+        output.putChar((char) slot).putLong(entry.minTime).putLong(entry.maxTime);
+        output.putFloat((float) entry.sizeBytes);
+      }
       return output.array();
     }
   }

@@ -37,7 +37,7 @@ class LargeRowScanTest {
           StoreKeys.encodeKey(Table.ARCHIVED_HISTORIES, createKey(index)), createValue(index));
       files.add(new LiveFile(writer.finishFile(), index, new BitSet()));
     }
-    var set = new FileSet(null, null, files, Horizons.NONE);
+    var set = FileSet.createForFiles(files, Horizons.NONE);
 
     List<Merge> merges = new ArrayList<>();
     for (int index = 0; index < FILE_COUNT; index += 2) {
