@@ -41,6 +41,9 @@ public final class ItemOverlay extends RunItems {
 
   /** Returns the keys of {@link #getChanges} in ascending order. */
   public List<ByteString> listChangedKeys() {
+    if (changes.isEmpty()) {
+      return List.of();
+    }
     // The comparator of ByteString allocates two iterators for each comparison.
     return changes.keySet().stream()
         .map(ByteString::toByteArray)

@@ -44,14 +44,21 @@ public final class Archiver {
   /** The changes of the items by the purge of the history. */
   private final Map<ByteString, @Nullable ByteString> historyChanges;
 
-  private Archiver(Run run, LogContext context) {
+  /** {@code record} is that of {@code run}. */
+  private Archiver(Run run, RunRecord record, LogContext context) {
     overlay = ItemOverlay.createAbove(run.getItems());
-    var copy = new Run(run.runId, run.record.build().toBuilder(), overlay, run.limits);
+    var copy = new Run(run.runId, record.toBuilder(), overlay, run.limits);
     copy.payloads.selectFormat(context.rules().usesSha256(), context.rules().storesCodecMarks());
     Retention.purgeWholeHistory(copy, context);
-    purged = copy.record.build().toBuilder();
-    historyChanges = new HashMap<>(overlay.getChanges());
-    Retention.deleteAllItems(copy, context);
+    if (run.hasOnlyRecordKey() && overlay.getChanges().isEmpty()) {
+      // The second purge would find no item.
+      purged = copy.record;
+      historyChanges = Map.of();
+    } else {
+      purged = copy.record.build().toBuilder();
+      historyChanges = new HashMap<>(overlay.getChanges());
+      Retention.deleteAllItems(copy, context);
+    }
   }
 
   /** Returns the log time from which {@code run} is to be archived, or {@link Long#MAX_VALUE}. */
@@ -113,7 +120,7 @@ public final class Archiver {
 
   /** Makes the reads of {@link #archiveRun}, and changes nothing. */
   static void readItems(Run run, LogContext context) {
-    ItemOverlay overlay = new Archiver(run, context).overlay;
+    ItemOverlay overlay = new Archiver(run, run.record.build(), context).overlay;
     overlay.getChanges().keySet().forEach(overlay::findBaseValue);
   }
 
@@ -122,13 +129,26 @@ public final class Archiver {
    * handle, or null if it turns out too large and is unchanged.
    */
   public static @Nullable Run archiveRun(Run run, LogContext context) {
-    return new Archiver(run, context).replaceRun(run, context);
+    // With these changes, one message serves as the source of the copy and as the history's row.
+    long purgeTime = Retention.getPurgeTime(run);
+    run.record.clearPurgeAt();
+    if (!run.record.getHistoryPurged()) {
+      run.record
+          .getArchiveBuilder()
+          .setHistoryTime(ArchiveLedger.computeRowTime(run.record.getClosedAt(), context.clock()));
+    }
+    RunRecord record = run.record.build();
+    Run archived = new Archiver(run, record, context).replaceRun(run, record, context);
+    if (archived == null) {
+      run.record.clearArchive();
+      Retention.setPurgeTime(run, purgeTime);
+    }
+    return archived;
   }
 
-  private @Nullable Run replaceRun(Run run, LogContext context) {
+  private @Nullable Run replaceRun(Run run, RunRecord record, LogContext context) {
     Archive.Builder archive =
         purged
-            .clearPurgeAt()
             .getArchiveBuilder()
             .setRunTime(ArchiveLedger.computeRunTime(run.record, context.clock()));
     List<ByteString> keys = overlay.listChangedKeys();
@@ -141,9 +161,9 @@ public final class Archiver {
     RunRecord whole = null;
     if (!run.record.getHistoryPurged()) {
       archive
-          .setHistoryTime(ArchiveLedger.computeRowTime(run.record.getClosedAt(), context.clock()))
+          .setHistoryTime(record.getArchive().getHistoryTime())
           .setHistoryLength(run.history.getLength());
-      whole = createHistoryRecord(run, keys, archive.getHistoryTime());
+      whole = keys.isEmpty() && !record.hasOpenGroup() ? record : addHistoryItems(record, keys);
     }
     if (purged.build().getSerializedSize() > MAX_RUN_ROW_BYTES
         || (whole != null && whole.getSerializedSize() > MAX_HISTORY_ROW_BYTES)) {
@@ -157,12 +177,12 @@ public final class Archiver {
     return new Run(run.runId, purged, run.getItems(), run.limits);
   }
 
-  private RunRecord createHistoryRecord(Run run, List<ByteString> keys, long historyTime) {
-    RunRecord.Builder whole = run.record.build().toBuilder().clearPurgeAt();
+  private RunRecord addHistoryItems(RunRecord record, List<ByteString> keys) {
+    RunRecord.Builder whole = record.toBuilder();
     if (whole.hasOpenGroup()) {
       whole.setOpenGroup(decompressGroup(whole.getOpenGroup()));
     }
-    Archive.Builder archive = whole.getArchiveBuilder().setHistoryTime(historyTime);
+    Archive.Builder archive = whole.getArchiveBuilder();
     for (ByteString key : keys) {
       ByteString value = historyChanges.containsKey(key) ? overlay.findBaseValue(key) : null;
       if (value != null && ItemOverlay.decodeKind(key) == RunItems.Kind.BLOCK_GROUP) {

@@ -49,10 +49,14 @@ public final class Retention {
             : Math.min(
                 Math.min(computeExpiryTime(run, context), Replies.getRemovalTime(run)),
                 Archiver.computeArchiveTime(run, context));
-    if (purgeAt == Long.MAX_VALUE) {
-      record.clearPurgeAt();
+    setPurgeTime(run, purgeAt);
+  }
+
+  static void setPurgeTime(Run run, long purgeTime) {
+    if (purgeTime == Long.MAX_VALUE) {
+      run.record.clearPurgeAt();
     } else {
-      record.setPurgeAt(purgeAt);
+      run.record.setPurgeAt(purgeTime);
     }
   }
 
