@@ -378,7 +378,7 @@ public final class PartitionEngine {
   public @Nullable ItemPrefetch createQueryPrefetch(RunHandle handle, Query query) {
     LogContext current = state.getContext();
     if (handle.isArchived()) {
-      return createHistoryPrefetch(handle);
+      return QueryHandlers.needsHistory(query) ? createHistoryPrefetch(handle) : null;
     }
     return handle.createPrefetch(copy -> QueryHandlers.answerQuery(copy, query, current));
   }
@@ -393,9 +393,14 @@ public final class PartitionEngine {
     if (state.getRestore().isInProgress()) {
       return null;
     }
-    return handle.isArchived()
+    CommandHandler handler = CommandHandlers.getHandler(command);
+    if (!handle.isArchived()) {
+      return handler.createPrefetch(handle, command, state.getContext());
+    }
+    Run stored = Objects.requireNonNull(handle.getRun());
+    return handler.readsArchivedHistory(stored, command, state.getContext())
         ? createHistoryPrefetch(handle)
-        : CommandHandlers.getHandler(command).createPrefetch(handle, command, state.getContext());
+        : null;
   }
 
   private @Nullable ItemPrefetch createHistoryPrefetch(RunHandle handle) {

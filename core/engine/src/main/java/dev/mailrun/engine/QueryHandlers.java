@@ -105,7 +105,18 @@ public final class QueryHandlers {
       return handler.answerForAbsentRun(query, context);
     }
     QueryResult.Builder result = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
-    handler.answerQuery(ArchivedRun.openIfArchived(run, context), query, context, result);
+    Run opened = run;
+    if (run.isArchived()) {
+      opened =
+          handler.needsHistory()
+              ? ArchivedRun.open(run, context).run
+              : ArchivedRun.openWithoutHistory(run);
+    }
+    handler.answerQuery(opened, query, context, result);
     return result.build();
+  }
+
+  static boolean needsHistory(Query query) {
+    return findHandler(query) instanceof RunQueryHandler handler && handler.needsHistory();
   }
 }

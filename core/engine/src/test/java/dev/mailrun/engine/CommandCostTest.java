@@ -2,40 +2,88 @@ package dev.mailrun.engine;
 
 import static dev.mailrun.engine.Commands.createCommit;
 import static dev.mailrun.engine.Commands.createEntry;
+import static dev.mailrun.engine.Commands.createStart;
 import static dev.mailrun.engine.Commands.createStep;
 import static dev.mailrun.engine.Commands.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.testing.ExpectedToFail;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A log entry has up to 512 commands and cannot yield, so each must read little. */
 class CommandCostTest {
+  private static final int STEP_COUNT = 300;
+  private static final int STEP_BYTES = 1_000;
+
   private final TestPartition partition = new TestPartition(InlineLimits.DEFAULT);
 
   @Test
-  @ExpectedToFail(
-      reason = "Each command to an archived run opens its whole history",
-      messagePattern = "bytes read by the duplicates")
   void duplicatesToAnArchivedRunDoNotReadItsHistoryEachTime() {
-    TestRun run = partition.startRun("run");
-    for (int index = 0; index < 300; index++) {
-      run.send("a", "r" + index);
-      run.commit(createCommit(createStep("s", "y".repeat(1_000)), createEntry(createWait("a"))));
-    }
-    run.complete();
-    partition.runBackgroundWork();
-    partition.store.readBytes = 0;
+    TestRun run = archiveLongRun();
 
     for (int index = 0; index < 100; index++) {
       assertThat(run.send("a", "r" + index).getCode()).isEqualTo(ResultCode.RESULT_CODE_DUPLICATE);
     }
 
     assertThat(partition.store.readBytes).as("bytes read by the duplicates").isLessThan(1 << 20);
+  }
+
+  @Test
+  void refusalsByAnArchivedRunDoNotReadItsHistory() {
+    TestRun run = archiveLongRun();
+
+    assertThat(List.of(run.send("a", "late"), run.cancel(), run.terminate(), run.resume()))
+        .extracting(CommandResult::getCode)
+        .containsOnly(ResultCode.RESULT_CODE_RUN_CLOSED);
+    assertThat(run.start(createStart("other")))
+        .returns(ResultCode.RESULT_CODE_ALREADY_EXISTS, CommandResult::getCode)
+        .returns(true, CommandResult::getConflict);
+    assertThat(run.send("other", "r1"))
+        .returns(ResultCode.RESULT_CODE_DUPLICATE, CommandResult::getCode)
+        .returns(true, CommandResult::getConflict);
+
+    assertThat(partition.store.readBytes).isLessThan(STEP_COUNT * STEP_BYTES);
+  }
+
+  @Test
+  void duplicateToAnArchivedRunNeedsNoPrefetch() {
+    TestRun run = archiveLongRun();
+    Command duplicate =
+        Command.newBuilder()
+            .setRunId(run.runId())
+            .setSend(SendEvent.newBuilder().setName("a").setReferenceId("r1"))
+            .build();
+
+    ItemPrefetch prefetch =
+        partition.callPinned(
+            run.runId(),
+            handle -> {
+              assertThat(handle.getRun().isArchived()).isTrue();
+              return partition.engine.createCommandPrefetch(handle, duplicate);
+            });
+
+    assertThat(prefetch).isNull();
+  }
+
+  private TestRun archiveLongRun() {
+    TestRun run = partition.startRun("run");
+    for (int index = 0; index < STEP_COUNT; index++) {
+      run.send("a", "r" + index);
+      run.commit(
+          createCommit(createStep("s", "y".repeat(STEP_BYTES)), createEntry(createWait("a"))));
+    }
+    run.complete();
+    partition.runBackgroundWork();
+    partition.store.readBytes = 0;
+    return run;
   }
 
   @Test

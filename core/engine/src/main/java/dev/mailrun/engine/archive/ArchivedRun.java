@@ -57,11 +57,6 @@ public final class ArchivedRun {
     return opened;
   }
 
-  /** Returns {@code run}, with its items and its history if it is archived. */
-  public static Run openIfArchived(Run run, LogContext context) {
-    return run.isArchived() ? open(run, context).run : run;
-  }
-
   /** Opens {@code stored} as it is after its history has expired, which needs no read. */
   public static Run openWithoutHistory(Run stored) {
     return new ArchivedRun(stored, null).run;

@@ -3,6 +3,7 @@ package dev.mailrun.engine.command;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.Command;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ public interface CommandHandler {
   default @Nullable ItemPrefetch createPrefetch(
       RunHandle handle, Command command, LogContext context) {
     return null;
+  }
+
+  /** Returns whether {@code command} opens the history of the archived run {@code stored}. */
+  default boolean readsArchivedHistory(Run stored, Command command, LogContext context) {
+    return true;
   }
 
   /** Applies a valid command. The effect must depend on nothing but the arguments. */

@@ -7,6 +7,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A handler that sees its run with adjusted times and no overdue wait, and need not store it. An
@@ -28,6 +29,13 @@ public abstract class RunCommandHandler implements CommandHandler {
     }
     LogContext context = partition.getContext();
     if (run.isArchived()) {
+      Run row = openRowIfSufficient(run, command, context);
+      if (row != null) {
+        Outcome answer = applyToRun(row, command, context);
+        if (!answer.changedRun()) {
+          return answer;
+        }
+      }
       ArchivedRun archived = ArchivedRun.open(run, context);
       Outcome outcome = applyAndRecord(partition, archived.run, command);
       if (context.deliveries().recordAnswer(archived.run, command) || outcome.changedRun()) {
@@ -42,6 +50,30 @@ public abstract class RunCommandHandler implements CommandHandler {
       partition.storeRun(handle, run);
     }
     return outcome;
+  }
+
+  @Override
+  public final boolean readsArchivedHistory(Run stored, Command command, LogContext context) {
+    return openRowIfSufficient(stored, command, context) == null;
+  }
+
+  /** Returns a copy of the archived run without its history, or null if that is needed. */
+  private @Nullable Run openRowIfSufficient(Run stored, Command command, LogContext context) {
+    Run row = ArchivedRun.openWithoutHistory(stored);
+    row.payloads.selectFormat(context.rules().usesSha256(), context.rules().storesCodecMarks());
+    return needsHistory(row, command) || context.deliveries().recordAnswer(row, command)
+        ? null
+        : row;
+  }
+
+  /**
+   * Returns false only if {@link #applyToRun} answers {@code command} alike before and after the
+   * history of a closed run is purged, and changes the run in neither case.
+   *
+   * @param purged the run after that purge
+   */
+  protected boolean needsHistory(Run purged, Command command) {
+    return true;
   }
 
   /** A repeated attempt leaves the record as it is, so each operation enters the feed once. */

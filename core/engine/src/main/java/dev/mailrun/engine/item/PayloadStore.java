@@ -218,6 +218,11 @@ public final class PayloadStore {
         : Match.fromEquality(loadExternal(stored.getExternalId()).equals(data));
   }
 
+  /** Returns whether {@link #compareData} decides by {@code stored} alone, without its data. */
+  public static boolean isComparable(StoredPayload stored) {
+    return isInline(stored) || !stored.getSha256Prefix().isEmpty();
+  }
+
   /** Returns whether {@code stored} has only CRCs, which the current version must confirm. */
   private boolean isDigestWeak(StoredPayload stored) {
     return usesSha256 && stored.getSha256Prefix().isEmpty();

@@ -11,6 +11,7 @@ import dev.mailrun.engine.parking.Parking;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.RunStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Requests the cancellation of a run. */
@@ -33,6 +34,11 @@ public final class CancelHandler extends RunCommandHandler {
   @Override
   public boolean stopsTask() {
     return true;
+  }
+
+  @Override
+  protected boolean needsHistory(Run purged, Command command) {
+    return command.getCancel().hasParent() && purged.getStatus() == RunStatus.RUN_STATUS_FAILED;
   }
 
   @Override

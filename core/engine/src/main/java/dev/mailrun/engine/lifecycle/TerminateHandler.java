@@ -13,6 +13,7 @@ import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.RunStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Closes a run without running its handler. */
@@ -50,6 +51,11 @@ public final class TerminateHandler extends RunCommandHandler {
           context.upgrader().recoverLastRead(copy, context);
           UnreadEvents.reclaimUncommittedEvents(copy);
         });
+  }
+
+  @Override
+  protected boolean needsHistory(Run purged, Command command) {
+    return command.getTerminate().hasParent() && purged.getStatus() == RunStatus.RUN_STATUS_FAILED;
   }
 
   @Override

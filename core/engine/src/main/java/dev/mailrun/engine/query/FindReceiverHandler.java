@@ -15,6 +15,11 @@ public final class FindReceiverHandler implements RunQueryHandler {
   }
 
   @Override
+  public boolean needsHistory() {
+    return false;
+  }
+
+  @Override
   public void answerQuery(Run run, Query query, LogContext context, QueryResult.Builder result) {
     result.mergeFrom(Addressees.findReceiver(run, query.getFindReceiver(), context));
   }

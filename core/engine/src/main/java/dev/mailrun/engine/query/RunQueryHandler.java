@@ -26,6 +26,11 @@ public non-sealed interface RunQueryHandler extends QueryHandler {
     return false;
   }
 
+  /** Returns false only if the purge of a closed run's history changes no answer. */
+  default boolean needsHistory() {
+    return true;
+  }
+
   default QueryResult answerForAbsentRun(Query query, LogContext context) {
     return Results.toQueryResult(RunResults.RUN_NOT_FOUND);
   }

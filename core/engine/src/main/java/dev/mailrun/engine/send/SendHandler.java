@@ -16,6 +16,7 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.NameQueue;
+import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.engine.key.KeyReferences;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
@@ -27,6 +28,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.OutboxReferenceIds;
+import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SendEvent;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,23 @@ public final class SendHandler extends RunCommandHandler {
   @Override
   protected boolean appliesToKeys() {
     return true;
+  }
+
+  @Override
+  protected boolean needsHistory(Run purged, Command command) {
+    SendEvent send = KeySends.scopeReference(command.getSend());
+    // A failed run can be reset while it has its history, and records what the reset must know.
+    boolean concernsReset =
+        purged.getStatus() == RunStatus.RUN_STATUS_FAILED
+            && (send.getDoubtMs() > 0 || Mailbox.isChildOutcomeName(send.getName()));
+    if (concernsReset
+        || send.getRemainingForwardCount() > 0
+        || !send.getEarlierReferenceId().isEmpty()) {
+      return true;
+    }
+    long sequence = purged.mailbox.findSequence(send.getReferenceId());
+    return sequence != 0
+        && !PayloadStore.isComparable(purged.mailbox.getEvent(sequence).getPayload());
   }
 
   @Override

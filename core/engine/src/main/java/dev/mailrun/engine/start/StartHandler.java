@@ -10,6 +10,7 @@ import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.item.PayloadStore;
 import dev.mailrun.engine.lifecycle.Lifecycle;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.retention.Retention;
@@ -34,6 +35,11 @@ public final class StartHandler extends RunCommandHandler {
   @Override
   public boolean addsData(Command command) {
     return true;
+  }
+
+  @Override
+  protected boolean needsHistory(Run purged, Command command) {
+    return !PayloadStore.isComparable(purged.record.getStartInput());
   }
 
   @Override

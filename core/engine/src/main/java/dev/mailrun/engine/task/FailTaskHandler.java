@@ -27,6 +27,11 @@ public final class FailTaskHandler extends RunCommandHandler {
   }
 
   @Override
+  protected boolean needsHistory(Run purged, Command command) {
+    return false;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     return Outcome.changedIfOk(
         Tasks.failTask(run, command.getFailTask(), context), DispatchIndex.TABLES);

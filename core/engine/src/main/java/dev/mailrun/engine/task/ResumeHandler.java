@@ -56,6 +56,11 @@ public final class ResumeHandler extends RunCommandHandler {
   }
 
   @Override
+  protected boolean needsHistory(Run purged, Command command) {
+    return false;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     if (run.isClosed()) {
       return Outcome.unchanged(RunResults.createRunClosed(run));

@@ -26,6 +26,11 @@ public final class ExpireHandler extends RunCommandHandler {
   public void validateCommand(Command command) {}
 
   @Override
+  protected boolean needsHistory(Run purged, Command command) {
+    return false;
+  }
+
+  @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
     return new Outcome(RunResults.OK, TimerEntry.isEarly(run));
   }

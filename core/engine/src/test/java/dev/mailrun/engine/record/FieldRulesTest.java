@@ -186,9 +186,12 @@ class FieldRulesTest {
     return run.partition()
         .callPinned(
             run.runId(),
-            handle ->
-                ArchivedRun.openIfArchived(handle.getRun(), run.partition().engine.getContext())
-                    .record
-                    .build());
+            handle -> {
+              Run opened =
+                  handle.isArchived()
+                      ? ArchivedRun.open(handle.getRun(), run.partition().engine.getContext()).run
+                      : handle.getRun();
+              return opened.record.build();
+            });
   }
 }
