@@ -328,8 +328,9 @@ public final class Node {
   }
 
   /** Sets the source of the CPU load in percent, which is 0 on virtual time. */
-  void setCpuLoadMeter(IntSupplier cpuLoadMeter) {
-    this.cpuLoadMeter = cpuLoadMeter;
+  void setCpuLoadMeter(CpuLoadMeter meter) {
+    cpuLoadMeter = meter::pollLoadPercent;
+    partitions.setLoopMeter(meter::readLoopNanos);
   }
 
   public ClusterMember getClusterMember() {

@@ -45,6 +45,7 @@ public final class NodeProcess implements AutoCloseable {
   private static final int FATAL_EXIT_STATUS = 70;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
   private static final String STORE_THREAD = "mailrun-store";
+  private static final String FLUSH_THREAD = "mailrun-flush";
   private static final String FILES_THREAD = "mailrun-files";
   private static final String BACKUP_THREAD = "mailrun-backup";
   private static final String SEARCH_THREAD = "mailrun-search";
@@ -64,6 +65,8 @@ public final class NodeProcess implements AutoCloseable {
           5,
           "mailrun-tls",
           5,
+          FLUSH_THREAD,
+          8,
           FILES_THREAD,
           8,
           "rocksdb:high",
@@ -160,7 +163,7 @@ public final class NodeProcess implements AutoCloseable {
         createExecutor("mailrun-wal"),
         createExecutor("mailrun-state-file"),
         startBackgroundExecutor(STORE_THREAD, 1),
-        createExecutor("mailrun-flush"),
+        startBackgroundExecutor(FLUSH_THREAD, 1),
         startBackgroundExecutor(FILES_THREAD, 1),
         createExecutor("mailrun-prefetch", PartitionContext.PREFETCH_THREADS),
         createExecutor("mailrun-scan"),
@@ -200,7 +203,7 @@ public final class NodeProcess implements AutoCloseable {
     Executor backupExecutor =
         startBackgroundExecutor(
             BACKUP_THREAD, backupStore == null ? 1 : BackupEnvironment.THREAD_COUNT);
-    newNode.setCpuLoadMeter(new CpuLoadMeter(loop)::pollLoadPercent);
+    newNode.setCpuLoadMeter(new CpuLoadMeter(loop));
     newNode.setWarmingUp(settings.warmUp().isPositive());
     newNode.start(
         () -> {

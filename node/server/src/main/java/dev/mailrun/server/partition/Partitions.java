@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one node, by slot. */
@@ -94,6 +95,11 @@ public final class Partitions implements StateMachine.Factory {
   /** Calls {@code listener} at the start of each leadership, so that it can add a service. */
   public void addLeadershipListener(Consumer<Leadership> listener) {
     leadershipListeners.add(listener);
+  }
+
+  /** {@code busyNanos} returns, on the loop, the total time that it has spent on work. */
+  public void setLoopMeter(LongSupplier busyNanos) {
+    scheduler.getBudget().setLoopMeter(busyNanos);
   }
 
   public void setWorkerSource(WorkerSource source) {

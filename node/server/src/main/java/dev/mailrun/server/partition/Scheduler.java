@@ -172,7 +172,7 @@ public final class Scheduler {
 
   /** Starts items of the offered flows until each is empty, blocked or out of tokens. */
   void serveFlows() {
-    budget.refillTokens(context.loop().getNanoTime());
+    budget.beginTurn(context.loop().getNanoTime());
     weighFlows();
     boolean isThrottled = false;
     for (Flow flow = readyFlows.poll(); flow != null; flow = readyFlows.poll()) {

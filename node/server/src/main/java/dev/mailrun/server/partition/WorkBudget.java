@@ -3,19 +3,24 @@ package dev.mailrun.server.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.LongSupplier;
+
 /**
- * The token bucket that limits a node's background work. Its rate follows queue delay.
+ * The token bucket that limits a node's background work to the capacity that live traffic leaves.
  *
- * <p>Live commands share log entries with that work, so the delay is the time from proposing an
- * entry to applying it, less the same time without a backlog: a slow disk or network is no queue. A
- * slow checkpoint also counts, because the store's threads have a lower priority than the loop and
- * run out of CPU first. The minimum rate holds whatever the delay, which P7 needs.
+ * <p>That work shares the loop, the store and the log with live commands. Each has a <i>load</i>,
+ * which is 1 at its capacity. The rate changes in proportion to the distance of the highest load
+ * from 1, so it settles where the scarcest resource is in full use, whatever an item costs. The
+ * minimum rate holds at any load, which P7 needs. See journal/storms.md.
  */
 final class WorkBudget {
   /** In tokens per second. A timeout takes two tokens: for its command and for its task. */
   static final double MIN_RATE = 4_000;
 
   static final double INITIAL_RATE = 16_000;
+
+  /** The capacity of a thread, as a fraction of its time. The rest absorbs bursts and pauses. */
+  static final double MAX_UTILIZATION = 0.85;
 
   /** Tokens are spent once per turn, so this keeps the minimum rate for turns of up to 250 ms. */
   private static final double MIN_CAPACITY = MIN_RATE / 4;
@@ -26,30 +31,47 @@ final class WorkBudget {
   /** Live tasks beyond the live commands are an unpaced backlog, and each may open a short wait. */
   private static final double TOKENS_PER_DELAYED_TASK = 2;
 
-  private static final double GROWTH_FACTOR = 1.04;
-  private static final double SHRINK_FACTOR = 0.88;
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(24);
-  private static final double TOLERANCE_NANOS = 4e6;
-  private static final long MAX_CHECKPOINT_NANOS = MILLISECONDS.toNanos(100);
+
+  /** What a command waits before its proposal on a node with traffic. */
+  private static final long LINGER_NANOS = MILLISECONDS.toNanos(8);
+
+  /** An item reaches the store with the next checkpoint, so a faster rate would oscillate. */
+  private static final long RATE_TIME_CONSTANT_NANOS = MILLISECONDS.toNanos(250);
+
   private static final long BASELINE_TIME_CONSTANT_NANOS = SECONDS.toNanos(2);
 
+  private LongSupplier loopBusyNanos = () -> 0;
   private double rate = INITIAL_RATE;
+  private double minRate = MIN_RATE;
   private double tokens = getCapacity();
-  private long refillNanos;
+  private long turnNanos;
+  private boolean hasCheckpointInFlight;
+  private boolean wasStoreBusy;
+  private double storeUtilization;
+
+  /** The time from proposing an entry to applying it, without the effect of a backlog. */
   private double baselineNanos;
 
   // The current period.
   private long periodStartNanos;
+  private long periodStartBusyNanos;
   private long latencySumNanos;
+  private long maxCheckpointNanos;
   private int entryCount;
   private int liveCommandCount;
   private int liveTaskCount;
   private boolean wasExhausted;
-  private boolean wasCheckpointSlow;
 
   WorkBudget(long nowNanos) {
-    refillNanos = nowNanos;
+    turnNanos = nowNanos;
     periodStartNanos = nowNanos;
+  }
+
+  /** {@code busyNanos} returns the total time that the loop has spent on work. */
+  void setLoopMeter(LongSupplier busyNanos) {
+    loopBusyNanos = busyNanos;
+    periodStartBusyNanos = busyNanos.getAsLong();
   }
 
   double getRate() {
@@ -60,9 +82,29 @@ final class WorkBudget {
     return Math.max(rate * PERIOD_NANOS / 2e9, MIN_CAPACITY);
   }
 
-  void refillTokens(long nowNanos) {
-    tokens = Math.min(getCapacity(), tokens + rate * (double) (nowNanos - refillNanos) / 1e9);
-    refillNanos = nowNanos;
+  /** Notes, before {@link #beginTurn}, that a checkpoint has waited for {@code elapsedNanos}. */
+  void recordCheckpointInFlight(long elapsedNanos) {
+    hasCheckpointInFlight = true;
+    maxCheckpointNanos = Math.max(maxCheckpointNanos, elapsedNanos);
+  }
+
+  /** Adds the tokens since the previous turn. */
+  void beginTurn(long nowNanos) {
+    double elapsedNanos = (double) (nowNanos - turnNanos);
+    turnNanos = nowNanos;
+    // A late turn finds live commands waiting, so the time that it has lost is not spare.
+    tokens += Math.max(rate * Math.min(elapsedNanos, LINGER_NANOS), minRate * elapsedNanos) / 1e9;
+    if (tokens > getCapacity()) {
+      // An unused rate says nothing about the capacity.
+      double decayedRate = rate * Math.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS);
+      rate = Math.min(rate, Math.max(decayedRate, Math.max(INITIAL_RATE, minRate)));
+      tokens = getCapacity();
+    }
+    storeUtilization +=
+        ((wasStoreBusy ? 1 : 0) - storeUtilization)
+            * computeWeight(elapsedNanos, RATE_TIME_CONSTANT_NANOS);
+    wasStoreBusy = hasCheckpointInFlight;
+    hasCheckpointInFlight = false;
   }
 
   boolean hasTokens() {
@@ -79,49 +121,62 @@ final class WorkBudget {
     liveTaskCount++;
   }
 
-  /** Notes that a checkpoint has been waiting for the store for {@code elapsedNanos}. */
-  void recordCheckpointInFlight(long elapsedNanos) {
-    wasCheckpointSlow |= elapsedNanos > MAX_CHECKPOINT_NANOS;
-  }
-
   /** Records an entry with {@code liveCount} sends and starts that is applied now. */
   void recordEntry(int liveCount, long proposedNanos, long nowNanos) {
     latencySumNanos += nowNanos - proposedNanos;
     liveCommandCount += liveCount;
     entryCount++;
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-      adaptRate((double) latencySumNanos / entryCount, (double) (nowNanos - periodStartNanos));
+      long busyNanos = loopBusyNanos.getAsLong();
+      double elapsedNanos = (double) (nowNanos - periodStartNanos);
+      adaptRate(
+          (double) latencySumNanos / entryCount,
+          (double) (busyNanos - periodStartBusyNanos) / elapsedNanos,
+          elapsedNanos);
       periodStartNanos = nowNanos;
+      periodStartBusyNanos = busyNanos;
       latencySumNanos = 0;
+      maxCheckpointNanos = 0;
       liveCommandCount = 0;
       liveTaskCount = 0;
       entryCount = 0;
       wasExhausted = false;
-      wasCheckpointSlow = false;
     }
   }
 
-  private void adaptRate(double latencyNanos, double elapsedNanos) {
-    double delayNanos = latencyNanos - baselineNanos;
-    double minRate =
+  private void adaptRate(double latencyNanos, double loopUtilization, double elapsedNanos) {
+    // The log is at its capacity when queueing doubles the time of a command. A slow disk or
+    // network is no queue, and one garbage collection must not undo many periods.
+    double logLoad = Math.min((latencyNanos - baselineNanos) / (baselineNanos + LINGER_NANOS), 2);
+    // Utilization ends at 1, so only the age of a checkpoint tells how far the store is behind.
+    double storeLoad =
+        Math.max(
+            storeUtilization / MAX_UTILIZATION,
+            (double) maxCheckpointNanos / RATE_TIME_CONSTANT_NANOS);
+    double load = Math.max(loopUtilization / MAX_UTILIZATION, Math.max(storeLoad, logLoad));
+    // A pause, or an idle time, counts as no more than two periods.
+    double weight = Math.min(elapsedNanos, 2.0 * PERIOD_NANOS) / RATE_TIME_CONSTANT_NANOS;
+    double adaptedRate = rate * Math.exp((1 - load) * weight);
+    if (!wasExhausted) {
+      adaptedRate = Math.min(adaptedRate, Math.max(INITIAL_RATE, rate));
+    }
+    minRate =
         Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos)
             + TOKENS_PER_DELAYED_TASK
                 * Math.max(liveTaskCount - liveCommandCount, 0)
                 * 1e9
                 / elapsedNanos;
-    if (wasCheckpointSlow || delayNanos > TOLERANCE_NANOS) {
-      rate *= SHRINK_FACTOR;
-    } else if (wasExhausted) {
-      rate *= GROWTH_FACTOR;
-    } else {
-      rate = Math.clamp(INITIAL_RATE, rate / GROWTH_FACTOR, rate * GROWTH_FACTOR);
+    rate = Math.max(adaptedRate, minRate);
+    // A backlog must not raise its own baseline, unless it can hardly yield any further.
+    if (!wasExhausted || rate < 1.1 * minRate) {
+      baselineNanos +=
+          (latencyNanos - baselineNanos)
+              * computeWeight(elapsedNanos, BASELINE_TIME_CONSTANT_NANOS);
     }
-    rate = Math.max(rate, minRate);
-    // A backlog must not raise its own baseline, except slowly once it cannot yield any further.
-    // Nor may jitter lower it meanwhile.
-    if (wasExhausted) {
-      delayNanos = Math.min(delayNanos + TOLERANCE_NANOS, rate > minRate ? 0 : 2 * TOLERANCE_NANOS);
-    }
-    baselineNanos += delayNanos * Math.min(1, elapsedNanos / BASELINE_TIME_CONSTANT_NANOS);
+  }
+
+  /** Returns the weight of a sample that covers {@code elapsedNanos} in a moving average. */
+  private static double computeWeight(double elapsedNanos, long timeConstantNanos) {
+    return Math.min(1, elapsedNanos / (double) timeConstantNanos);
   }
 }

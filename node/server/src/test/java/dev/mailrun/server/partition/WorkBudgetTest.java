@@ -4,32 +4,105 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import java.util.function.DoubleUnaryOperator;
+import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Runs the budget against a model of a node's loop, store and log. */
 class WorkBudgetTest {
   private static final int TURN_MILLIS = 4;
+  private static final int CHECKPOINT_INTERVAL_MILLIS = 400;
+  private static final int PARTITION_COUNT = 10;
 
   private final WorkBudget budget = new WorkBudget(0);
-  private long nowNanos;
+  private long nowMillis;
   private int liveCommandsPerTurn;
   private boolean hasBacklog;
 
+  private double liveLoopUtilization;
+  private double loopMicrosPerToken;
+  private double loopBusyMillis;
+
+  private double storeMicrosPerToken;
+  private final double[] dirtyMillis = new double[PARTITION_COUNT];
+  private double storeQueueMillis;
+
+  private DoubleSupplier baseLatencyMillis = () -> 5;
+  private double logMicrosPerToken;
+  private double logQueueMillis;
+  private double maxLogQueueMillis;
+
+  WorkBudgetTest() {
+    budget.setLoopMeter(() -> (long) (loopBusyMillis * 1e6));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 5", "0.1, 100", "0.6, 5", "0.6, 20"})
+  void backlogTakesWhatLiveTrafficLeavesOfTheLoop(double liveUtilization, double microsPerToken) {
+    liveLoopUtilization = liveUtilization;
+    loopMicrosPerToken = microsPerToken;
+    hasBacklog = true;
+    runTurns(3_000);
+
+    double spareRate = (WorkBudget.MAX_UTILIZATION - liveUtilization) * 1e6 / microsPerToken;
+    assertThat(runTurns(5_000)).isCloseTo(spareRate, withinPercentage(5));
+  }
+
+  @Test
+  void backlogYieldsToASurgeOfLiveTraffic() {
+    loopMicrosPerToken = 10;
+    hasBacklog = true;
+    runTurns(5_000);
+
+    liveLoopUtilization = 0.9;
+    runTurns(5_000);
+
+    assertThat(budget.getRate()).isEqualTo(WorkBudget.MIN_RATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {10, 100})
+  void backlogTakesMostOfTheStore(double microsPerToken) {
+    storeMicrosPerToken = microsPerToken;
+    hasBacklog = true;
+    runTurns(10_000);
+
+    assertThat(runTurns(20_000) * microsPerToken / 1e6).isBetween(0.7, 1.0);
+    assertThat(storeQueueMillis).isLessThan(CHECKPOINT_INTERVAL_MILLIS);
+  }
+
+  /** A seal of the archive, or one slow fsync, delays all checkpoints. */
+  @Test
+  void pausesOfAStoreThatIsMostlyIdleDoNotThrottleABacklog() {
+    loopMicrosPerToken = 20;
+    hasBacklog = true;
+    double rate = 0;
+    for (int count = 0; count < 20; count++) {
+      storeQueueMillis += 200;
+      rate = runTurns(500);
+    }
+
+    assertThat(rate).isCloseTo(WorkBudget.MAX_UTILIZATION * 1e6 / 20, withinPercentage(5));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {5, 200})
-  void backlogConvergesOnSpareCapacityWhateverTheBaseLatency(int baseMillis) {
-    DoubleUnaryOperator latencyMillis = rate -> baseMillis + Math.max(0, rate - 50_000) / 500;
-    runTurns(20_000, latencyMillis);
+  void backlogConvergesOnTheCapacityOfTheLogWhateverItsBaseLatency(int baseMillis) {
+    baseLatencyMillis = () -> baseMillis;
+    logMicrosPerToken = 20;
+    runTurns(20_000);
     assertThat(budget.getRate()).isEqualTo(WorkBudget.INITIAL_RATE);
 
     hasBacklog = true;
-    runTurns(60_000, latencyMillis);
-    assertThat(budget.getRate()).isBetween(40_000.0, 60_000.0);
+    runTurns(10_000);
+    maxLogQueueMillis = 0;
+    assertThat(runTurns(50_000)).isBetween(40_000.0, 60_000.0);
+    assertThat(maxLogQueueMillis).isLessThan(3.0 * (baseMillis + 8));
 
     hasBacklog = false;
-    runTurns(1_000, latencyMillis);
+    runTurns(2_000);
     assertThat(budget.getRate()).isEqualTo(WorkBudget.INITIAL_RATE);
   }
 
@@ -37,62 +110,104 @@ class WorkBudgetTest {
   @ValueSource(ints = {4, 50, 250})
   void minimumRateHoldsWhileTurnsAreSlow(int turnMillis) {
     int tokenCount = 0;
-    while (nowNanos < MILLISECONDS.toNanos(10_000)) {
-      nowNanos += MILLISECONDS.toNanos(turnMillis);
-      budget.refillTokens(nowNanos);
-      for (; budget.hasTokens(); tokenCount++) {
-        budget.takeTokens(1);
-      }
-      budget.recordCheckpointInFlight(Long.MAX_VALUE);
+    while (nowMillis < 15_000) {
+      nowMillis += turnMillis;
+      long nowNanos = MILLISECONDS.toNanos(nowMillis);
+      budget.recordCheckpointInFlight(nowNanos);
+      budget.beginTurn(nowNanos);
+      int takenCount = takeAllTokens();
+      tokenCount += nowMillis > 5_000 ? takenCount : 0;
       budget.recordEntry(0, nowNanos, nowNanos);
     }
 
-    assertThat(tokenCount / 10.0).isBetween(WorkBudget.MIN_RATE, 1.1 * WorkBudget.MIN_RATE);
+    assertThat(tokenCount / 10.0).isCloseTo(WorkBudget.MIN_RATE, withinPercentage(1));
+  }
+
+  @Test
+  void pauseOfTheLoopSavesNoBurst() {
+    loopMicrosPerToken = 20;
+    hasBacklog = true;
+    double tokensPerTurn = runTurns(5_000) * TURN_MILLIS / 1e3;
+
+    budget.beginTurn(MILLISECONDS.toNanos(nowMillis + 50));
+
+    assertThat((double) takeAllTokens()).isLessThan(3 * tokensPerTurn);
   }
 
   @Test
   void overloadLeavesAShareOfTheLiveRate() {
     liveCommandsPerTurn = 80;
-    runTurns(20_000, _ -> 10);
-
+    liveLoopUtilization = 1;
     hasBacklog = true;
-    runTurns(10_000, _ -> 100);
+    runTurns(5_000);
 
-    assertThat(budget.getRate()).isCloseTo(10_000, withinPercentage(1));
+    assertThat(runTurns(5_000)).isCloseTo(10_000, withinPercentage(1));
   }
 
   @Test
   void rateRecoversIfLatencyDoesNotDependOnIt() {
-    runTurns(20_000, _ -> 10);
+    baseLatencyMillis = () -> 10;
+    runTurns(20_000);
     hasBacklog = true;
 
-    runTurns(1_000, _ -> 50);
+    baseLatencyMillis = () -> 50;
+    runTurns(700);
     assertThat(budget.getRate()).isEqualTo(WorkBudget.MIN_RATE);
 
-    runTurns(16_000, _ -> 50);
+    runTurns(16_000);
     assertThat(budget.getRate()).isGreaterThan(WorkBudget.INITIAL_RATE);
   }
 
   @Test
   void jitterOfTheNetworkDoesNotThrottleABacklog() {
-    // The latency is 6 or 12 ms, and changes every 50 ms.
-    DoubleUnaryOperator latencyMillis = _ -> nowNanos / 50_000_000 % 2 == 0 ? 6 : 12;
-    runTurns(20_000, latencyMillis);
+    baseLatencyMillis = () -> nowMillis / 50 % 2 == 0 ? 6 : 12;
+    runTurns(20_000);
     hasBacklog = true;
-    runTurns(5_000, latencyMillis);
+    runTurns(5_000);
     assertThat(budget.getRate()).isGreaterThan(WorkBudget.INITIAL_RATE);
   }
 
-  /** Applies one entry per turn, whose latency is a function of the budget's rate. */
-  private void runTurns(long durationMillis, DoubleUnaryOperator latencyMillis) {
-    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += TURN_MILLIS) {
-      nowNanos += MILLISECONDS.toNanos(TURN_MILLIS);
-      budget.refillTokens(nowNanos);
-      for (int count = 0; count < 10_000 && hasBacklog && budget.hasTokens(); count++) {
-        budget.takeTokens(1);
+  private int takeAllTokens() {
+    int tokenCount = 0;
+    for (; tokenCount < 10_000 && budget.hasTokens(); tokenCount++) {
+      budget.takeTokens(1);
+    }
+    return tokenCount;
+  }
+
+  /** Applies one entry per turn, and returns the tokens per second that the backlog has taken. */
+  private double runTurns(long durationMillis) {
+    long totalCount = 0;
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+      nowMillis += TURN_MILLIS;
+      long nowNanos = MILLISECONDS.toNanos(nowMillis);
+      if (storeQueueMillis > 0) {
+        budget.recordCheckpointInFlight((long) (storeQueueMillis * 1e6));
       }
-      long latencyNanos = (long) (latencyMillis.applyAsDouble(budget.getRate()) * 1e6);
+      budget.beginTurn(nowNanos);
+      int tokenCount = hasBacklog ? takeAllTokens() : 0;
+      totalCount += tokenCount;
+      loopBusyMillis += liveLoopUtilization * TURN_MILLIS + tokenCount * loopMicrosPerToken / 1e3;
+      advanceStore(tokenCount);
+      logQueueMillis =
+          Math.max(0, logQueueMillis + tokenCount * logMicrosPerToken / 1e3 - TURN_MILLIS);
+      maxLogQueueMillis = Math.max(maxLogQueueMillis, logQueueMillis);
+      long latencyNanos = (long) ((baseLatencyMillis.getAsDouble() + logQueueMillis) * 1e6);
       budget.recordEntry(liveCommandsPerTurn, nowNanos - latencyNanos, nowNanos);
+    }
+    return totalCount * 1e3 / (double) durationMillis;
+  }
+
+  /** The work of a token reaches the store with the next checkpoint of its partition. */
+  private void advanceStore(int tokenCount) {
+    storeQueueMillis = Math.max(0, storeQueueMillis - TURN_MILLIS);
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      dirtyMillis[partition] += tokenCount * storeMicrosPerToken / 1e3 / PARTITION_COUNT;
+      long phaseMillis = partition * CHECKPOINT_INTERVAL_MILLIS / PARTITION_COUNT;
+      if (nowMillis % CHECKPOINT_INTERVAL_MILLIS == phaseMillis) {
+        storeQueueMillis += dirtyMillis[partition];
+        dirtyMillis[partition] = 0;
+      }
     }
   }
 }
