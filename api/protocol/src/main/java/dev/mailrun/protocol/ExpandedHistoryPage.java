@@ -7,14 +7,15 @@ import java.util.Objects;
 
 /** A thread-safe view of the entries of a page with blocks. It keeps one block decoded. */
 final class ExpandedHistoryPage extends AbstractList<HistoryEntry> {
-  private record DecodedBlock(int elementIndex, List<HistoryEntry> entries) {}
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record DecodedBlock(int firstIndex, HistoryEntry[] entries) {}
 
   private final List<HistoryEntry> elements;
 
   /** The index of the first entry of each element, and then the number of entries. */
   private final int[] firstIndexes;
 
-  private volatile DecodedBlock lastBlock = new DecodedBlock(-1, List.of());
+  private volatile DecodedBlock lastBlock = new DecodedBlock(0, new HistoryEntry[0]);
 
   ExpandedHistoryPage(List<HistoryEntry> elements) {
     this.elements = elements;
@@ -37,22 +38,23 @@ final class ExpandedHistoryPage extends AbstractList<HistoryEntry> {
 
   @Override
   public int size() {
-    return firstIndexes[elements.size()];
+    return firstIndexes[firstIndexes.length - 1];
   }
 
   @Override
   public HistoryEntry get(int index) {
-    int searchResult = Arrays.binarySearch(firstIndexes, Objects.checkIndex(index, size()));
-    int elementIndex = searchResult >= 0 ? searchResult : -searchResult - 2;
-    HistoryEntry element = elements.get(elementIndex);
-    if (!element.hasBlock()) {
-      return element;
-    }
     DecodedBlock block = lastBlock;
-    if (block.elementIndex != elementIndex) {
-      block = new DecodedBlock(elementIndex, HistoryBlocks.decodeBlock(element.getBlock()));
+    if (index < block.firstIndex || index - block.firstIndex >= block.entries.length) {
+      int searchResult = Arrays.binarySearch(firstIndexes, Objects.checkIndex(index, size()));
+      int elementIndex = searchResult >= 0 ? searchResult : -searchResult - 2;
+      HistoryEntry element = elements.get(elementIndex);
+      if (!element.hasBlock()) {
+        return element;
+      }
+      List<HistoryEntry> entries = HistoryBlocks.decodeBlock(element.getBlock());
+      block = new DecodedBlock(firstIndexes[elementIndex], entries.toArray(new HistoryEntry[0]));
       lastBlock = block;
     }
-    return block.entries.get(index - firstIndexes[elementIndex]);
+    return block.entries[index - block.firstIndex];
   }
 }

@@ -8,10 +8,12 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.mailrun.sdk.internal.codec.Literals;
 import dev.mailrun.sdk.internal.codec.StrictJson;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +65,11 @@ public final class JacksonCodec extends VersionedCodec {
 
   @Override
   public EncodedValue encode(@Nullable Object value, Type type) throws IOException {
+    var rules = (JacksonCodec) selectCopy();
+    byte[] literal = equals(DEFAULT) ? Literals.tryEncode(value) : null;
     try {
       return new EncodedValue(
-          ((JacksonCodec) selectCopy()).writeJson(value, type), EncodedValue.JSON_CONTENT_TYPE);
+          literal != null ? literal : rules.writeJson(value, type), EncodedValue.JSON_CONTENT_TYPE);
     } catch (JsonProcessingException e) {
       throw new IOException(describeError(e), e);
     }
@@ -73,15 +77,27 @@ public final class JacksonCodec extends VersionedCodec {
 
   @Override
   public @Nullable Object decode(EncodedValue value, Type type) throws IOException {
-    var rules = (JacksonCodec) selectDecoder();
-    return readJson(rules.readers.computeIfAbsent(type, rules::createReader), value);
+    return decodeJson(ByteBuffer.wrap(value.getSharedBytes()), type, false);
   }
 
   @Override
   public @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
+    return decodeJson(ByteBuffer.wrap(value.getSharedBytes()), type, true);
+  }
+
+  @Override
+  protected @Nullable Object decodeJson(ByteBuffer json, Type type, boolean isRecorded)
+      throws IOException {
     var rules = (JacksonCodec) selectDecoder();
+    Object literal = equals(DEFAULT) ? Literals.tryDecode(json, type) : null;
+    if (literal != null) {
+      return literal;
+    }
     return readJson(
-        rules.recordedValueReaders.computeIfAbsent(type, rules::createRecordedReader), value);
+        isRecorded
+            ? rules.recordedValueReaders.computeIfAbsent(type, rules::createRecordedReader)
+            : rules.readers.computeIfAbsent(type, rules::createReader),
+        json.hasRemaining() ? json : ByteBuffer.wrap(JSON_NULL));
   }
 
   private ObjectReader createRecordedReader(Type type) {
@@ -107,9 +123,9 @@ public final class JacksonCodec extends VersionedCodec {
     return mapper.writeValueAsBytes(value);
   }
 
-  private @Nullable Object readJson(ObjectReader reader, EncodedValue value) throws IOException {
-    byte[] json = value.getSharedBytes();
-    try (JsonParser parser = reader.createParser(json.length == 0 ? JSON_NULL : json)) {
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps an array from its index 0.
+  private @Nullable Object readJson(ObjectReader reader, ByteBuffer json) throws IOException {
+    try (JsonParser parser = reader.createParser(json.array(), json.position(), json.remaining())) {
       Object decoded = reader.readValue(parser);
       if (isStrict) {
         StrictJson.refuseTrailingTokens(parser);

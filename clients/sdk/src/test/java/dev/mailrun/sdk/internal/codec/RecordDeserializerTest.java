@@ -85,6 +85,17 @@ class RecordDeserializerTest {
   }
 
   @Test
+  void refusesANullComponentIfTheMapperDoes() {
+    ObjectReader reader = StrictJson.createMapperBuilder().build().readerFor(Parcel.class);
+    String json = "{\"weight\":1,\"inner\":null,\"aliased\":null,\"partial\":null,\"counts\":{}}";
+
+    assertThat(decodeParcel(reader, json)).isPresent();
+    assertThat(
+            decodeParcel(reader.with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES), json))
+        .isEmpty();
+  }
+
+  @Test
   void readsAnUnwrappedRecord() {
     var address = new Address(new Label("Oslo"));
     assertThat(Payloads.decode(Payloads.encode(address), Address.class)).isEqualTo(address);
