@@ -193,15 +193,25 @@ record StepRunner(
     }
   }
 
+  /** {@code branches} is ordered by index. */
   private int replayAnnouncement(List<StepBranch> branches, HistoryEntry recorded) {
     MarkerEntry marker = recorded.getMarker();
-    for (StepBranch branch : branches) {
-      if (branch.matches(marker.getName(), marker.getValue())) {
-        cursor.advance();
-        return branch.index();
+    int low = 0;
+    int high = branches.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (branches.get(middle).index() < marker.getValue()) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
-    throw diverge(recorded, branches.getFirst());
+    StepBranch branch = branches.get(low);
+    if (!branch.matches(marker.getName(), marker.getValue())) {
+      throw diverge(recorded, branches.getFirst());
+    }
+    cursor.advance();
+    return branch.index();
   }
 
   private StepEntry replay(StepBranch branch, HistoryEntry recorded) {
