@@ -138,3 +138,30 @@ With `--http-connections 14400`, 04b72d4 had the same mean, but seconds of 12,00
 cores, at 32,000 sends/s, **its backlog did not shrink in 80 s**. 111 attempts had an unknown outcome, the last for lack
 of a reply in 20 s, and 89 runs were unchecked. That VM lost up to 2.5 cores to steal, the generator's heap stalled, and the
 VM's network queue of 2,000 packets had dropped 8% of all packets since its start. The product's part is unknown.
+
+## Handlers in a lasting overload
+
+Commits bypass admission, so nothing tied the rate of sends to that of their handlers. A node's queue held up to 1,024 sends, and as many commits as
+its credits allowed, about 1,365 with two workers. It answered both in that ratio. That suits one commit for each send: in 20 s at five times the sustained rate of
+`short`, the handlers' backlog stayed flat. With ten steps after every second send, it grew without bound.
+
+| Option | Verdict |
+|---|---|
+| Count commits towards the limit | Not built. It gives another fixed ratio, and a large fleet's commits would starve the senders |
+| Propose commits before sends | Not built. Sends would wait outside the log, where they do not yet beat a deadline |
+| Count all waiting runs | Not built. A slow or absent worker would cause refusals, and a storm would displace live sends |
+| **In an overload, subtract the live runs that wait for a credit from the minimum limit, each by the fraction of its workflow's tasks that are committing** | Chosen |
+| A minimum limit of 4,096, for larger batches | Handlers got through no more events (7,400 a second against 7,000 and 8,100), and were 16 s behind after 24 s |
+
+The limit never falls below what the node answers in 50 ms. So a node whose queue is short refuses nothing, whatever waits, and leaves the overload.
+
+Each row is one run of 24 s from a restart, on a shared machine whose speed varied by a third. Refused sends were repeated after about a second.
+
+| Load | Runs count | From acceptance to handler, p99 in the last four seconds, s | Sends refused at least once |
+|---|---|---|---|
+| Chains only, 9,000 sends/s on three nodes of one core | No | 9.2 to 13.7, rising | 64% |
+| | Yes | 1.3 to 2.7 | 77% |
+| A mix with chains after a tenth of 16,000 sends/s, on nodes of two cores | No | 5.5 to 6.6, rising | 75% |
+| | Yes | 2.9 to 3.5 | 75% |
+
+**The price is refusals:** the sends that only joined the backlog are no longer accepted.

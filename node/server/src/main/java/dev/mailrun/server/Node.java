@@ -152,7 +152,7 @@ public final class Node {
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics(), context.limits());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
-    var admission = new AdmissionControl(context);
+    var admission = new AdmissionControl(context, dispatcher::countBlockedRuns);
     admission.setPropagationSource(member.getMessenger()::getMaxPropagationNanos);
     requestHandler = new RequestHandler(partitions, dispatcher, admission, () -> mapVersion);
     clientService =

@@ -572,6 +572,9 @@ final class AssignmentTable {
   }
 
   private void transition(Assignment assignment, State next) {
+    if (next == State.COMMITTING || assignment.getState() == State.COMMITTING) {
+      getPool(assignment).addCommittingTasks(next == State.COMMITTING ? 1 : -1);
+    }
     assignment.transitionTo(next);
     updateEvictability(assignment);
     if (next == State.ENDED) {

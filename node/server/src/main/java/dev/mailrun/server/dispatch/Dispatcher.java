@@ -145,6 +145,21 @@ public final class Dispatcher {
     }
   }
 
+  /**
+   * Returns how many live runs wait for a credit because of this node. Each counts by the fraction
+   * of its workflow's tasks that wait for a commit, so runs that wait for slow or absent workers
+   * count for little or nothing.
+   */
+  public int countBlockedRuns() {
+    double runCount = 0;
+    for (WorkerPool pool : starvedPools) {
+      for (PartitionDispatcher partition : partitionsById.values()) {
+        runCount += partition.countLiveRuns(pool.workflow) * pool.getCommittingFraction();
+      }
+    }
+    return (int) runCount;
+  }
+
   /** Sets the route to the leaders of limits, before the first leadership. */
   public void setRouter(CommandRouter router) {
     this.router = router;

@@ -250,6 +250,11 @@ final class PartitionDispatcher implements Leadership.Service {
     return pauseDetector.checkLeadership() && !isolated;
   }
 
+  int countLiveRuns(String workflow) {
+    WorkflowQueue queue = queuesByWorkflow.get(workflow);
+    return queue == null ? 0 : queue.countLiveRuns();
+  }
+
   int countWaitingRuns(String workflow) {
     WorkflowQueue queue = queuesByWorkflow.get(workflow);
     return queue == null ? 0 : queue.countWaitingRuns() + limits.countWaitingRuns(workflow);

@@ -52,6 +52,8 @@ final class WorkerPool {
   private long sliceStartNanos;
   private boolean starved;
   private long assignmentBytes;
+  private int assignmentCount;
+  private int committingCount;
   private int recentTaskBytes;
   private int reportedRunCount;
   private long prefixVersion;
@@ -145,6 +147,7 @@ final class WorkerPool {
   /** Counts a task of {@code sizeBytes} that one of the pool's workers now holds. */
   void addAssignment(Assignment assignment, int sizeBytes) {
     starved = false;
+    assignmentCount++;
     addAssignmentBytes(TaskMemory.computeAssignmentBytes(assignment.runId));
     recentTaskBytes = Math.max(sizeBytes, recentTaskBytes - Math.ceilDiv(recentTaskBytes, 8));
     if (assignment.worker == getCurrentWorker()) {
@@ -156,12 +159,22 @@ final class WorkerPool {
   }
 
   void removeAssignment(Assignment assignment) {
+    assignmentCount--;
     addAssignmentBytes(-TaskMemory.computeAssignmentBytes(assignment.runId));
   }
 
   void addAssignmentBytes(long deltaBytes) {
     assignmentBytes += deltaBytes;
     memory.addAssignmentBytes(deltaBytes);
+  }
+
+  void addCommittingTasks(int countDelta) {
+    committingCount += countDelta;
+  }
+
+  /** Returns the fraction of the assigned tasks that wait for this node, not for their worker. */
+  double getCommittingFraction() {
+    return (double) committingCount / Math.max(assignmentCount, 1);
   }
 
   /** Returns a decaying maximum of the sizes of tasks. */

@@ -266,6 +266,11 @@ final class WorkflowQueue {
     return count + backlog.estimateDueRunCount(now) + parked.estimateDueRunCount(now);
   }
 
+  /** Returns the number of runs that a live command has woken, and that have no task yet. */
+  int countLiveRuns() {
+    return live.size();
+  }
+
   private boolean startLiveRun(ArrayDeque<String> runIds, boolean isRedelivery) {
     WorkerSession worker = runIds.isEmpty() ? null : findWorkerForLoad(supportedWorkers);
     if (worker == null) {

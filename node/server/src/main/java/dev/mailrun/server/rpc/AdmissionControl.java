@@ -9,6 +9,7 @@ import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler.Phase;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,11 @@ public final class AdmissionControl {
   private int activeCount;
   private int previousActiveCount;
 
-  public AdmissionControl(PartitionContext context) {
+  /** {@code countBlockedRuns} returns the runs whose tasks wait for this node's commits. */
+  public AdmissionControl(PartitionContext context, IntSupplier countBlockedRuns) {
     EventLoop loop = context.loop();
     limits = context.limits();
-    commandLimit = new CommandLimit(limits.maxCommandCount(), loop.getNanoTime());
+    commandLimit = new CommandLimit(limits.maxCommandCount(), countBlockedRuns, loop.getNanoTime());
     periodStartNanos = loop.getNanoTime();
     context.turns().addStage(Phase.SEND, () -> recordTurn(loop.getNanoTime()));
     context

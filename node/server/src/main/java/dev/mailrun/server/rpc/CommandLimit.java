@@ -2,19 +2,27 @@ package dev.mailrun.server.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * The number of commands that a node admits at once: as many as it answers in a few periods, which
  * absorbs bursts and pauses. Under lasting overload that would only be a standing queue, which
  * delays every answer and lengthens garbage collections. The limit is then that of one period. The
- * commands in transit between regions are no queue, and count in addition. See journal/overload.md.
+ * commands in transit between regions are no queue, and count in addition.
+ *
+ * <p>Commits bypass the limit, but workers' credits bound them, so sends that each cause many
+ * commits would outrun their handlers. In an overload, the runs that this leaves waiting therefore
+ * take the place of commands in {@link #MIN_LIMIT}. See journal/overload.md.
  */
 final class CommandLimit {
   /**
    * Keeps up the throughput when a slow disk or network makes commits take longer than a period.
    */
   static final int MIN_LIMIT = 1_024;
+
+  /** The part of {@link #MIN_LIMIT} that waiting runs leave, so that no sender starves. */
+  static final int MIN_BLOCKED_LIMIT = MIN_LIMIT / 16;
 
   static final int BURST_FACTOR = 6;
 
@@ -24,6 +32,8 @@ final class CommandLimit {
   private static final int BURST_PERIOD_COUNT = 20;
 
   private final int maxLimit;
+  private final IntSupplier countBlockedRuns;
+  private int blockedRunCount;
   private long periodStartNanos;
   private int congestedPeriodCount;
   private boolean isCongested;
@@ -32,8 +42,9 @@ final class CommandLimit {
   private long transitCount;
   private LongSupplier getPropagationNanos = () -> 0;
 
-  CommandLimit(int maxLimit, long nowNanos) {
+  CommandLimit(int maxLimit, IntSupplier countBlockedRuns, long nowNanos) {
     this.maxLimit = maxLimit;
+    this.countBlockedRuns = countBlockedRuns;
     periodStartNanos = nowNanos;
   }
 
@@ -43,12 +54,18 @@ final class CommandLimit {
   }
 
   int getLimit() {
-    int factor = congestedPeriodCount > BURST_PERIOD_COUNT ? 1 : BURST_FACTOR;
+    int factor = isOverloaded() ? 1 : BURST_FACTOR;
     return (int) Math.min((long) factor * getOverloadLimit() + transitCount, maxLimit);
   }
 
+  private boolean isOverloaded() {
+    return congestedPeriodCount > BURST_PERIOD_COUNT;
+  }
+
   private int getOverloadLimit() {
-    return Math.max(meanAnswerCount, MIN_LIMIT);
+    int minLimit =
+        isOverloaded() ? Math.max(MIN_LIMIT - blockedRunCount, MIN_BLOCKED_LIMIT) : MIN_LIMIT;
+    return Math.max(meanAnswerCount, minLimit);
   }
 
   /** Records a command that arrives behind {@code queuedCount} others. */
@@ -64,6 +81,7 @@ final class CommandLimit {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       congestedPeriodCount =
           Math.clamp(congestedPeriodCount + (isCongested ? 1L : -1L), 0, 2 * BURST_PERIOD_COUNT);
+      blockedRunCount = countBlockedRuns.getAsInt();
       meanAnswerCount += (answerCount - meanAnswerCount) / BURST_PERIOD_COUNT;
       transitCount =
           Math.max(answerCount, meanAnswerCount) * getPropagationNanos.getAsLong() / PERIOD_NANOS;

@@ -68,6 +68,25 @@ class DispatcherTest {
     assertThat(runIds).hasSize(runCount).doesNotHaveDuplicates();
   }
 
+  @Test
+  void waitingRunsAreBlockedByTheFractionOfTasksThatWaitForACommit() {
+    var worker = new TestWorker(harness, "build", 4);
+    harness.advanceMillis(ReconnectPeriod.MAX_DURATION_MILLIS);
+    for (int index = 0; index < 104; index++) {
+      harness.submit(createStart("run-" + index));
+    }
+    List<Task> tasks = worker.takeTasksAfter(100);
+    assertThat(harness.dispatcher.countBlockedRuns()).isZero();
+
+    harness.setCommitDelayMillis(200);
+    tasks.subList(0, 3).forEach(task -> worker.commit(createCompletion(task)));
+    harness.advanceMillis(100);
+    assertThat(harness.dispatcher.countBlockedRuns()).isEqualTo(75);
+
+    harness.advanceMillis(200);
+    assertThat(harness.dispatcher.countBlockedRuns()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 11", "20, 0"})
   void onlyCommitsOfAFastHandlerAreExpedited(int stepMillis, int expectedExpeditedCount) {

@@ -16,7 +16,7 @@ class AdmissionControlTest {
   private static final int LIMIT = CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT;
 
   private final AdmissionControl admission =
-      new AdmissionControl(new LeaderHarness().partitions.getContext());
+      new AdmissionControl(new LeaderHarness().partitions.getContext(), () -> 0);
   private final AdmissionAccount account = new AdmissionAccount();
   private final Command send = TestCommands.createSend("run");
 

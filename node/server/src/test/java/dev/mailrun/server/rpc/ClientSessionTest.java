@@ -60,7 +60,7 @@ class ClientSessionTest {
           new RequestHandler(
               harness.partitions,
               harness.dispatcher,
-              new AdmissionControl(harness.partitions.getContext()),
+              new AdmissionControl(harness.partitions.getContext(), () -> 0),
               () -> 0),
           harness.dispatcher,
           _ -> Grant.of(permissions),

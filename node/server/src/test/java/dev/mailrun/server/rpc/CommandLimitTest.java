@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class CommandLimitTest {
   private static final int MAX_LIMIT = 16_384;
 
-  private final CommandLimit limit = new CommandLimit(MAX_LIMIT, 0);
+  private int blockedRunCount;
+  private final CommandLimit limit = new CommandLimit(MAX_LIMIT, () -> blockedRunCount, 0);
   private long nowMillis;
   private int queuedCount;
   private int refusalCount;
@@ -67,6 +68,48 @@ class CommandLimitTest {
     runTurns(10_000, 300, 300);
 
     assertThat(refusalCount).isZero();
+  }
+
+  /**
+   * Each send causes ten commits, of which credits allow 1,000 at once. The node answers 100
+   * commands in a turn, and sends and commits share those by their numbers in its queue.
+   */
+  @Test
+  void handlersKeepUpWithALastingOverload() {
+    int pendingCommitCount = 0;
+    int answeredSendCount = 0;
+    for (int turn = 0; turn < 12_000; turn++) {
+      int commitCount = Math.min(pendingCommitCount, 1_000);
+      int sendAnswerCount = 100 * queuedCount / Math.max(queuedCount + commitCount, 100);
+      runTurns(10, 100, sendAnswerCount);
+      answeredSendCount += sendAnswerCount;
+      pendingCommitCount += 10 * sendAnswerCount - Math.min(commitCount, 100 - sendAnswerCount);
+      blockedRunCount = Math.max(pendingCommitCount - 1_000, 0) / 10;
+    }
+
+    assertThat(blockedRunCount).isLessThan(CommandLimit.MIN_LIMIT);
+    assertThat(answeredSendCount).isGreaterThanOrEqualTo(12_000 * 100 / 11);
+  }
+
+  /** A slow disk answers 2,000 commands a second, each after 200 ms. */
+  @Test
+  void blockedRunsCauseNoRefusalWithoutAnOverload() {
+    blockedRunCount = 100_000;
+    runTurns(200, 20, 0);
+
+    runTurns(10_000, 20, 20);
+
+    assertThat(refusalCount).isZero();
+  }
+
+  @Test
+  void blockedRunsNeitherStopAllCommandsNorProlongAnOverload() {
+    blockedRunCount = 100_000;
+    runTurns(5_000, 2_000, 0);
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MIN_BLOCKED_LIMIT);
+
+    runTurns(5_000, 100, 300);
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT);
   }
 
   private void runTurns(int durationMillis, int arrivalsPerTurn, int maxAnswersPerTurn) {
