@@ -72,7 +72,9 @@ public final class CheckpointWriter {
         () -> {
           batch.compressRecords();
           context.environment.store().write(addState(batch, state));
-          return shared ? RowCodec.encode(batch) : EncodedRows.getDefaultInstance();
+          return shared
+              ? RowCodec.encode(batch.copyWithPatches())
+              : EncodedRows.getDefaultInstance();
         },
         rows -> {
           writing = false;
