@@ -51,9 +51,7 @@ public enum Table {
   /** Runs that have requested a permit, by limit and workflow. */
   LIMITED(24),
   /** Runs by label, and then as in {@link #LISTING}. */
-  LABELS(22),
-  /** In a batch, each put is a {@link RecordPatch} of the run with its key. */
-  RUN_PATCHES(30);
+  LABELS(22);
 
   private final int formatId;
 

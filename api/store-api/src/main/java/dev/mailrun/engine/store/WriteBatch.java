@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +40,7 @@ public final class WriteBatch {
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record PatchableRecord(int index, byte[] record, byte[] base, int chainLength) {}
-
   private final List<Mutation> mutations = new ArrayList<>();
-  private final List<PatchableRecord> patchableRecords = new ArrayList<>();
   private long sizeBytes;
   private boolean compressionAllowed;
   private boolean fromScan;
@@ -53,32 +48,6 @@ public final class WriteBatch {
 
   public void put(Table table, byte[] key, byte[] value) {
     add(new Mutation(table, key, value));
-  }
-
-  /**
-   * Puts a run's record, which followers get as a patch of {@code base} unless the chain is new.
-   */
-  public void putPatchable(byte[] key, byte[] record, byte[] base, int chainLength) {
-    patchableRecords.add(new PatchableRecord(mutations.size(), record, base, chainLength));
-    put(Table.RUNS, key, record);
-  }
-
-  /** Returns the rows for followers. It follows {@link #compressRecords}. */
-  public WriteBatch copyWithPatches() {
-    WriteBatch copy = copyWithout(_ -> false);
-    for (PatchableRecord change : patchableRecords) {
-      if (change.chainLength() > 0) {
-        Mutation whole = mutations.get(change.index());
-        byte[] patch =
-            RecordPatch.createPatch(
-                change.base(),
-                RecordPatch.computeChecksum(change.base()),
-                change.record(),
-                RecordCompression.getChecksum(Objects.requireNonNull(whole.array()), 0));
-        copy.mutations.set(change.index(), new Mutation(Table.RUN_PATCHES, whole.key(), patch));
-      }
-    }
-    return copy;
   }
 
   public void delete(Table table, byte[] key) {
@@ -121,14 +90,6 @@ public final class WriteBatch {
       return;
     }
 
-    for (PatchableRecord change : patchableRecords) {
-      byte[] value =
-          RecordCompression.compressPatchable(
-              change.record(), RecordPatch.computeChecksum(change.record()), change.chainLength());
-      mutations.set(
-          change.index(), new Mutation(Table.RUNS, mutations.get(change.index()).key(), value));
-      sizeBytes += value.length - change.record().length;
-    }
     replaceValues(Table.RUNS::equals, RecordCompression::compressRecord);
   }
 

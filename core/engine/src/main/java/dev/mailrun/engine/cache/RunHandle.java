@@ -11,7 +11,6 @@ import dev.mailrun.engine.item.RunKeys;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.ArchiveRows;
 import dev.mailrun.engine.store.RecordCompression;
-import dev.mailrun.engine.store.RecordPatch;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.Command;
@@ -75,12 +74,6 @@ public final class RunHandle {
   /** The time of the run's row in ARCHIVED_RUNS, or 0 if it is not archived. */
   private long archiveTime;
 
-  /** The record of the last checkpoint, while the handle is dirty. */
-  private byte @Nullable [] storedRecord;
-
-  /** The patches that followers have of the stored record, or -1 if it takes none. */
-  private int chainLength = -1;
-
   private int storedCheckpointCount;
   private boolean hasDeletedRun;
 
@@ -127,7 +120,6 @@ public final class RunHandle {
         archiveTime = ArchiveRows.getTime(value);
         setEncoded(ArchiveRows.getBody(value));
       } else {
-        chainLength = value == null ? -1 : RecordCompression.getChainLength(value);
         setEncoded(value == null ? null : RecordCompression.decompressRecord(value));
       }
     }
@@ -309,7 +301,6 @@ public final class RunHandle {
     if (storedIndexEntries == null) {
       storedIndexEntries = requireNonNull(indexEntries);
 
-      storedRecord = encoded;
       cache.addDirty(this);
     }
     run = updatedRun;
@@ -335,22 +326,11 @@ public final class RunHandle {
     } else if (stored.getArchiveTime() != 0) {
       batch.put(Table.ARCHIVED_RUNS, key, ArchiveRows.encodeTombstone(stored.getArchiveTime()));
     }
-    int storedChainLength = chainLength;
-    chainLength = -1;
-    if (encoded != null && archiveTime == 0 && RecordCompression.isLarge(encoded)) {
-      // A record shrinks when its group closes, which is the cheapest start of a chain.
-      boolean continuesChain =
-          storedRecord != null
-              && storedChainLength < RecordPatch.MAX_CHAIN_LENGTH
-              && encoded.length > storedRecord.length / 2;
-      chainLength = continuesChain ? storedChainLength + 1 : 0;
-      batch.putPatchable(key, encoded, storedRecord == null ? encoded : storedRecord, chainLength);
-    } else if (encoded != null && archiveTime == 0) {
+    if (encoded != null && archiveTime == 0) {
       batch.put(Table.RUNS, key, encoded);
     } else if (encoded == null || stored.hasMutableRecord()) {
       batch.delete(Table.RUNS, key);
     }
-    storedRecord = null;
     storedIndexEntries = null;
     indexEntries = null;
   }

@@ -72,9 +72,7 @@ public final class CheckpointWriter {
         () -> {
           batch.compressRecords();
           context.environment.store().write(addState(batch, state));
-          return shared
-              ? RowCodec.encode(batch.copyWithPatches())
-              : EncodedRows.getDefaultInstance();
+          return shared ? RowCodec.encode(batch) : EncodedRows.getDefaultInstance();
         },
         rows -> {
           writing = false;

@@ -1,6 +1,7 @@
 package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.store.RecordCompression;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.storage.StateStore;
 import java.util.ArrayList;
@@ -117,7 +118,8 @@ final class RunLoader {
     for (byte[] key : keys) {
       byte[] record = context.store().getIfCached(Table.RUNS, key);
       record = record == null ? context.store().getIfCached(Table.ARCHIVED_RUNS, key) : record;
-      records.add(record);
+      records.add(
+          record == null || !isRead(record) ? record : RecordCompression.decompressRecord(record));
     }
     return records;
   }

@@ -1,10 +1,6 @@
 package dev.mailrun.storage.recordlog;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.mailrun.engine.store.KeyValueReader;
-import dev.mailrun.engine.store.RecordCompression;
-import dev.mailrun.engine.store.RecordPatch;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
@@ -103,10 +99,7 @@ final class BatchRouter {
     List<Mutation> recordMutations = new ArrayList<>();
     List<Mutation> otherMutations = new ArrayList<>();
     for (Mutation mutation : batch.getMutations()) {
-      byte[] logKey =
-          LogKeys.encodeKey(
-              mutation.table() == Table.RUN_PATCHES ? Table.RUNS : mutation.table(),
-              mutation.key());
+      byte[] logKey = LogKeys.encodeKey(mutation.table(), mutation.key());
       if (logKey != null) {
         recordMutations.add(mutation.withKey(logKey));
       } else {
@@ -132,45 +125,7 @@ final class BatchRouter {
     Change change =
         changesByKey.computeIfAbsent(
             ByteBuffer.wrap(key), _ -> new Change(mutation, log.index.findEntry(key)));
-    if (mutation.table() == Table.RUN_PATCHES && !change.mutation.equals(mutation)) {
-      change.mutation = applyPatch(requireNonNull(resolveRecord(change).value()), mutation);
-    } else {
-      change.mutation = mutation;
-    }
-  }
-
-  /** Returns the whole record after the mutations so far. It reads the store for a patch. */
-  private Mutation resolveRecord(Change change) {
-    return change.mutation.table() == Table.RUN_PATCHES
-        ? applyPatch(requireNonNull(store.get(Table.RUNS, change.key)), change.mutation)
-        : change.mutation;
-  }
-
-  private static Mutation applyPatch(byte[] base, Mutation patch) {
-    byte[] record =
-        RecordPatch.applyPatch(
-            RecordCompression.decompressRecord(base), requireNonNull(patch.value()));
-    return new Mutation(
-        Table.RUNS,
-        patch.key(),
-        RecordCompression.compressPatchable(record, RecordPatch.computeChecksum(record), 0));
-  }
-
-  private boolean tryAppendPatch(Change change) {
-    RecordEntry run = change.previous;
-    Mutation patch = change.mutation;
-    if (patch.table() != Table.RUN_PATCHES
-        || run == null
-        || run.chain() == 0
-        || run.getPatchCount() == RecordPatch.MAX_CHAIN_LENGTH
-        || (int) run.chain()
-            != RecordPatch.getBaseChecksum(requireNonNull(patch.array()), patch.offset())
-        || run.listingKey() != change.listingKey
-        || run.dueKey() != change.dueKey) {
-      return false;
-    }
-    log.appendPatch(run, patch);
-    return true;
+    change.mutation = mutation;
   }
 
   /** Applies {@code mutation} to the entry of its run, or returns false. */
@@ -221,13 +176,6 @@ final class BatchRouter {
   }
 
   private void storeRecord(Change change) {
-    if (tryAppendPatch(change)) {
-      return;
-    }
-    change.mutation = resolveRecord(change);
-    if (change.previous != null) {
-      log.removePatches(change.previous);
-    }
     WriteBatch orderedBatch = log.getOrderedBatch();
     Table table = LogKeys.decodeTable(change.key);
     byte[] key = LogKeys.decodeKey(change.key);

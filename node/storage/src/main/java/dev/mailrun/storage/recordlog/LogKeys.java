@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * its slot replaced by a <i>shard</i>, which identifies the table and the slot.
  */
 final class LogKeys {
-  private static final List<Table> TABLES =
-      List.of(Table.RUNS, Table.OVERFLOW, Table.PAYLOADS, Table.RUN_PATCHES);
+  private static final List<Table> TABLES = List.of(Table.RUNS, Table.OVERFLOW, Table.PAYLOADS);
   static final int SHARD_COUNT = TABLES.size() * Slots.COUNT;
 
   private LogKeys() {}
@@ -39,15 +38,6 @@ final class LogKeys {
 
   static int decodeShard(byte[] logKey) {
     return StoreKeys.decodeSlot(logKey);
-  }
-
-  /** Returns the log key of the patch at {@code index} in the chain of a run. */
-  static byte[] encodePatchKey(byte[] runKey, int index) {
-    return ByteBuffer.allocate(runKey.length + 1)
-        .put(runKey)
-        .put((byte) index)
-        .putChar(0, (char) getShard(Table.RUN_PATCHES, decodeShard(runKey)))
-        .array();
   }
 
   static boolean isRunShard(int shard) {

@@ -13,25 +13,7 @@ import java.nio.ByteBuffer;
  * @param dueKey likewise its TIMERS or RETENTION key
  */
 @SuppressWarnings("ArrayRecordComponent")
-record RecordEntry(
-    byte[] key, int segmentId, long location, long listingKey, long dueKey, long chain) {
-  RecordEntry(byte[] key, int segmentId, long location, long listingKey, long dueKey) {
-    this(key, segmentId, location, listingKey, dueKey, 0);
-  }
-
-  /** {@code newChain} is one more than the patch count, above the checksum. It is not on disk. */
-  RecordEntry withChain(long newChain) {
-    return new RecordEntry(key, segmentId, location, listingKey, dueKey, newChain);
-  }
-
-  int getPatchCount() {
-    return Math.max(0, (int) (chain >>> Integer.SIZE) - 1);
-  }
-
-  static long encodeChain(int patchCount, int checksum) {
-    return (patchCount + 1L) << Integer.SIZE | Integer.toUnsignedLong(checksum);
-  }
-
+record RecordEntry(byte[] key, int segmentId, long location, long listingKey, long dueKey) {
   static final int LOCATION_OFFSET = Integer.BYTES;
   static final int LISTING_KEY_OFFSET = LOCATION_OFFSET + Long.BYTES;
   static final int DUE_KEY_OFFSET = LISTING_KEY_OFFSET + Long.BYTES;

@@ -2,8 +2,6 @@ package dev.mailrun.storage.recordlog;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.mailrun.engine.store.RecordCompression;
-import dev.mailrun.engine.store.RecordPatch;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.engine.store.WriteBatch.Mutation;
@@ -110,36 +108,13 @@ final class RecordLog implements AutoCloseable {
       manifest.markObsolete(previous);
     }
     RecordEntry entry = requireNonNull(appenders.get(stream)).appendRecord(put, listingKey, dueKey);
-    byte[] array = requireNonNull(put.array());
-    if (put.table() == Table.RUNS && RecordCompression.isPatchable(array, put.offset())) {
-      int checksum = RecordCompression.getChecksum(array, put.offset());
-      entry = entry.withChain(RecordEntry.encodeChain(0, checksum));
-    }
     (put.table() == Table.RUNS ? addedRunEntries : addedItemEntries).add(entry);
-  }
-
-  /** Appends {@code patch} to the chain of {@code run}. */
-  void appendPatch(RecordEntry run, Mutation patch) {
-    Mutation put = patch.withKey(LogKeys.encodePatchKey(run.key(), run.getPatchCount()));
-    putRecord(RecordStream.FOLLOWED_RUNS, null, put, IndexKeyCodec.NONE, IndexKeyCodec.NONE);
-    int checksum = RecordPatch.getResultChecksum(requireNonNull(put.array()), put.offset());
-    addedRunEntries.add(run.withChain(RecordEntry.encodeChain(run.getPatchCount() + 1, checksum)));
-  }
-
-  void removePatches(RecordEntry run) {
-    for (int number = 0; number < run.getPatchCount(); number++) {
-      removeRecord(requireNonNull(index.findEntry(LogKeys.encodePatchKey(run.key(), number))));
-    }
   }
 
   void moveRecord(RecordEntry entry, byte[] value) {
     var put = new Mutation(LogKeys.decodeTable(entry.key()), entry.key(), value);
     RecordStream stream = RecordStream.forTable(put.table(), RecordStream.IDLE_RUNS);
     putRecord(stream, entry, put, entry.listingKey(), entry.dueKey());
-    if (put.table() == Table.RUNS) {
-      long chain = requireNonNull(index.findEntry(entry.key())).chain();
-      addedRunEntries.add(addedRunEntries.removeLast().withChain(chain));
-    }
   }
 
   void removeRecord(RecordEntry entry) {

@@ -1,7 +1,5 @@
 package dev.mailrun.storage.recordlog;
 
-import dev.mailrun.engine.store.RecordCompression;
-import dev.mailrun.engine.store.RecordPatch;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
 import dev.mailrun.protocol.SlotRange;
@@ -15,7 +13,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -335,9 +332,6 @@ public class RecordLogStore implements StateStore {
       if (entry == null) {
         return null;
       }
-      if (entry.getPatchCount() > 0) {
-        return mayBlock ? readChain(entry) : UNCACHED;
-      }
       if (mayBlock) {
         return files.readValue(entry);
       }
@@ -349,15 +343,6 @@ public class RecordLogStore implements StateStore {
     } finally {
       lock.unlock();
     }
-  }
-
-  private byte[] readChain(RecordEntry run) {
-    byte[] record = RecordCompression.decompressRecord(files.readValue(run));
-    for (int number = 0; number < run.getPatchCount(); number++) {
-      RecordEntry patch = log.index.findEntry(LogKeys.encodePatchKey(run.key(), number));
-      record = RecordPatch.applyPatch(record, files.readValue(Objects.requireNonNull(patch)));
-    }
-    return record;
   }
 
   @SuppressWarnings("LockNotBeforeTry") // Acquiring the lock is all that is needed.

@@ -19,6 +19,6 @@ enum RecordStream {
 
   /** Returns {@code runStream} for a record of RUNS, and otherwise {@link #ITEMS}. */
   static RecordStream forTable(Table table, RecordStream runStream) {
-    return table == Table.RUNS || table == Table.RUN_PATCHES ? runStream : ITEMS;
+    return table == Table.RUNS ? runStream : ITEMS;
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard of RUNS. The value of a cell is an encoded {@link RecordEntry} without its key. */
 final class RunShardIndex extends ShardIndex {
-  private static final int VALUE_BYTES = RecordEntry.KEY_LENGTH_OFFSET + Long.BYTES;
+  private static final int VALUE_BYTES = RecordEntry.KEY_LENGTH_OFFSET;
 
   /** The load factor is at most 0.75, because a cell has at least 36 bytes. */
   private static final int CAPACITY_BYTES_PER_BUCKET = 27;
@@ -28,7 +28,7 @@ final class RunShardIndex extends ShardIndex {
   @Nullable RecordEntry findEntry(byte[] key) {
     ByteBuffer bytes = getBytes();
     int offset = findOffset(bytes, key);
-    return offset < 0 ? null : readEntry(bytes, getValueOffset(bytes, offset), key);
+    return offset < 0 ? null : RecordEntry.readFrom(bytes, getValueOffset(bytes, offset), key);
   }
 
   @Override
@@ -41,12 +41,12 @@ final class RunShardIndex extends ShardIndex {
       }
       return null;
     }
-    RecordEntry previous = readEntry(bytes, getValueOffset(bytes, offset), key);
+    RecordEntry previous = RecordEntry.readFrom(bytes, getValueOffset(bytes, offset), key);
     countEntry(previous, -1);
     if (entry == null) {
       removeCell(bytes, offset);
     } else {
-      writeEntry(entry, bytes, getValueOffset(bytes, offset));
+      entry.writeWithoutKey(bytes, getValueOffset(bytes, offset));
       countEntry(entry, 1);
     }
     return previous;
@@ -55,7 +55,7 @@ final class RunShardIndex extends ShardIndex {
   @Override
   void addEntry(RecordEntry entry) {
     int valueOffset = appendCell(entry.key(), VALUE_BYTES);
-    writeEntry(entry, getBytes(), valueOffset);
+    entry.writeWithoutKey(getBytes(), valueOffset);
     countEntry(entry, 1);
   }
 
@@ -74,7 +74,7 @@ final class RunShardIndex extends ShardIndex {
         table == Table.LISTING ? RecordEntry.LISTING_KEY_OFFSET : RecordEntry.DUE_KEY_OFFSET;
     if (!IndexKeyCodec.canPack(table)
         || IndexKeyCodec.isKeyOf(table, bytes.getLong(valueOffset + field))) {
-      entries.add(readEntry(bytes, valueOffset, readKey(bytes, offset)));
+      entries.add(RecordEntry.readFrom(bytes, valueOffset, readKey(bytes, offset)));
     }
   }
 
@@ -86,16 +86,6 @@ final class RunShardIndex extends ShardIndex {
   @Override
   int getCapacityBytesPerBucket() {
     return CAPACITY_BYTES_PER_BUCKET;
-  }
-
-  private static RecordEntry readEntry(ByteBuffer bytes, int valueOffset, byte[] key) {
-    return RecordEntry.readFrom(bytes, valueOffset, key)
-        .withChain(bytes.getLong(valueOffset + RecordEntry.KEY_LENGTH_OFFSET));
-  }
-
-  private static void writeEntry(RecordEntry entry, ByteBuffer bytes, int valueOffset) {
-    entry.writeWithoutKey(bytes, valueOffset);
-    bytes.putLong(valueOffset + RecordEntry.KEY_LENGTH_OFFSET, entry.chain());
   }
 
   private void countEntry(RecordEntry entry, int sign) {
