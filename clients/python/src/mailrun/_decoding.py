@@ -63,7 +63,7 @@ def create_decoder(value_type: Any, dataclass_decoders: dict[type, Decoder]) -> 
         return lambda node, _: convert_untyped(node)
     if origin is None or origin in (type(None), bool, int, str):
         json_type = type(None) if origin is None else origin
-        return lambda node, _: _require_type(node, json_type)
+        return lambda node, _: node if type(node) is json_type else _require_type(node, json_type)
     if origin is float:
         return _decode_float
     if origin is datetime:
@@ -240,36 +240,37 @@ def _create_class_decoder(cls: Any, dataclass_decoders: dict[type, Decoder]) -> 
     fields = {get_json_name(field): field for field in dataclasses.fields(cls)}
     if len(fields) < len(hints):
         raise TypeError(f"two fields of {cls.__name__} have the same JSON name")
-    members: dict[str, Decoder] = {}
+    members: list[tuple[str, dataclasses.Field[Any], Decoder]] = []
 
     def decode_dataclass(node: Any, rules: Rules) -> Any:
         _require_type(node, dict)
-        if rules.unknown_fields is not UnknownFields.IGNORE:
+        if not node.keys() <= fields.keys() and rules.unknown_fields is not UnknownFields.IGNORE:
             for name in sorted(node.keys() - fields.keys()):
                 if node[name] is not None or rules.unknown_fields is UnknownFields.REFUSE:
                     raise FieldError(f"{cls.__name__} has no field {name!r}")
-        values = {}
-        for name, field in fields.items():
+        arguments: dict[str, Any] = {}
+        attributes: dict[str, Any] = {}
+        for name, field, member in members:
             if name in node:
-                values[field] = _decode_member(members[name], name, node[name], rules)
+                values = arguments if field.init else attributes
+                values[field.name] = _decode_member(member, name, node[name], rules)
             elif field.init and field.default is field.default_factory is dataclasses.MISSING:
                 if not _is_optional(hints[field.name]):
                     error = FieldError("it is missing")
                     error.prepend_path(name)
                     raise error
-                values[field] = None
+                arguments[field.name] = None
         try:
-            instance = cls(**{field.name: value for field, value in values.items() if field.init})
+            instance = cls(**arguments)
         except (MemoryError, RecursionError):
             raise
         except Exception as error:
             raise FieldError(f"{cls.__name__} raised {error!r}") from error
-        for field, value in values.items():
-            if not field.init:
-                object.__setattr__(instance, field.name, value)
+        for name, value in attributes.items():
+            object.__setattr__(instance, name, value)
         return instance
 
     dataclass_decoders[cls] = decode_dataclass
     for name, field in fields.items():
-        members[name] = create_decoder(hints[field.name], dataclass_decoders)
+        members.append((name, field, create_decoder(hints[field.name], dataclass_decoders)))
     return decode_dataclass

@@ -89,9 +89,15 @@ def _format_value(value: object) -> str:
         case bytes():
             return f'"{base64.b64encode(value).decode()}"'
         case _ if dataclasses.is_dataclass(value) and not isinstance(value, type):
-            fields = dataclasses.fields(value)
-            return _format_object([(get_json_name(f), getattr(value, f.name)) for f in fields])
+            names = _list_field_names(typing.cast(Any, type(value)))
+            return _format_object([(json_name, getattr(value, name)) for json_name, name in names])
     raise FieldError(f"{type(value).__name__} is not a supported type")
+
+
+@functools.lru_cache(maxsize=1024)
+def _list_field_names(cls: Any) -> list[tuple[str, str]]:
+    """Returns the JSON name and the attribute name of each field of a dataclass."""
+    return [(get_json_name(field), field.name) for field in dataclasses.fields(cls)]
 
 
 def _format_string(text: str) -> str:

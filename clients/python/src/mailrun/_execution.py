@@ -76,9 +76,10 @@ class Execution:
     def request_answer(self, call: Message) -> Message:
         if not self.is_in_handler():
             raise RuntimeError("WorkflowContext cannot be used inside a step or on another thread")
-        release_count = min(len(self._released), _MAX_RELEASES_PER_CALL)
-        released = [self._released.popleft() for _ in range(release_count)]
-        return self._channel.execute_call({**call, "released": released} if released else call)
+        if self._released:
+            release_count = min(len(self._released), _MAX_RELEASES_PER_CALL)
+            call = {**call, "released": [self._released.popleft() for _ in range(release_count)]}
+        return self._channel.execute_call(call)
 
     def create_reference(self, **fields: int) -> Reference:
         """Names an event or a child, which the sidecar keeps until the result is unreachable."""
