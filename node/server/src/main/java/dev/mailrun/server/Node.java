@@ -330,7 +330,7 @@ public final class Node {
   /** Sets the source of the CPU load in percent, which is 0 on virtual time. */
   void setCpuLoadMeter(CpuLoadMeter meter) {
     cpuLoadMeter = meter::pollLoadPercent;
-    partitions.setLoopMeter(meter::readLoopNanos);
+    partitions.setLoopMeter(meter::readLoopBusyNanos);
   }
 
   public ClusterMember getClusterMember() {

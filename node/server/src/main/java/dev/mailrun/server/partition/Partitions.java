@@ -97,7 +97,7 @@ public final class Partitions implements StateMachine.Factory {
     leadershipListeners.add(listener);
   }
 
-  /** {@code busyNanos} returns, on the loop, the total time that it has spent on work. */
+  /** {@code busyNanos} returns, on the loop, the total time that it has had work. */
   public void setLoopMeter(LongSupplier busyNanos) {
     scheduler.getBudget().setLoopMeter(busyNanos);
   }

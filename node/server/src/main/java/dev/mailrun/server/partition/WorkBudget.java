@@ -68,7 +68,7 @@ final class WorkBudget {
     periodStartNanos = nowNanos;
   }
 
-  /** {@code busyNanos} returns the total time that the loop has spent on work. */
+  /** {@code busyNanos} returns the total time that the loop has had work. */
   void setLoopMeter(LongSupplier busyNanos) {
     loopBusyNanos = busyNanos;
     periodStartBusyNanos = busyNanos.getAsLong();
@@ -146,8 +146,10 @@ final class WorkBudget {
 
   private void adaptRate(double latencyNanos, double loopUtilization, double elapsedNanos) {
     // The log is at its capacity when queueing doubles the time of a command. A slow disk or
-    // network is no queue, and one garbage collection must not undo many periods.
-    double logLoad = Math.min((latencyNanos - baselineNanos) / (baselineNanos + LINGER_NANOS), 2);
+    // network is no queue. One pause must undo neither many periods nor the baseline.
+    double maxDelayNanos = baselineNanos + LINGER_NANOS;
+    double delayNanos = Math.min(latencyNanos - baselineNanos, 2 * maxDelayNanos);
+    double logLoad = delayNanos / maxDelayNanos;
     // Utilization ends at 1, so only the age of a checkpoint tells how far the store is behind.
     double storeLoad =
         Math.max(
@@ -168,10 +170,8 @@ final class WorkBudget {
                 / elapsedNanos;
     rate = Math.max(adaptedRate, minRate);
     // A backlog must not raise its own baseline, unless it can hardly yield any further.
-    if (!wasExhausted || rate < 1.1 * minRate) {
-      baselineNanos +=
-          (latencyNanos - baselineNanos)
-              * computeWeight(elapsedNanos, BASELINE_TIME_CONSTANT_NANOS);
+    if (delayNanos < 0 || !wasExhausted || rate < 1.1 * minRate) {
+      baselineNanos += delayNanos * computeWeight(elapsedNanos, BASELINE_TIME_CONSTANT_NANOS);
     }
   }
 

@@ -159,6 +159,20 @@ class WorkBudgetTest {
   }
 
   @Test
+  void stallBeforeABacklogDoesNotLetItQueueForLong() {
+    logMicrosPerToken = 20;
+    runTurns(10_000);
+    baseLatencyMillis = () -> 1_000;
+    runTurns(200);
+
+    baseLatencyMillis = () -> 5;
+    hasBacklog = true;
+    runTurns(10_000);
+
+    assertThat(maxLogQueueMillis).isLessThan(100);
+  }
+
+  @Test
   void jitterOfTheNetworkDoesNotThrottleABacklog() {
     baseLatencyMillis = () -> nowMillis / 50 % 2 == 0 ? 6 : 12;
     runTurns(20_000);
