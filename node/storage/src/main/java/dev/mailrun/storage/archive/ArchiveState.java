@@ -18,7 +18,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +71,11 @@ final class ArchiveState {
 
   private FileSet recoverSet(FileKind kind, List<LiveFile> files) {
     logsByKind.put(kind, new StagingLog());
-    var staged = new AtomicReference<>(StagedRows.EMPTY);
+    StagedRows[] staged = {StagedRows.EMPTY};
     ArchiveManifest.readLog(
-        inner, kind, (sequence, rows) -> staged.set(stageRows(kind, staged.get(), sequence, rows)));
+        inner, kind, (sequence, rows) -> staged[0] = stageRows(kind, staged[0], sequence, rows));
     return new FileSet(
-        staged.get(),
+        staged[0],
         StagedRows.EMPTY,
         files.stream().filter(live -> live.file.kind == kind).toList(),
         ArchiveManifest.readHorizons(inner, kind));
