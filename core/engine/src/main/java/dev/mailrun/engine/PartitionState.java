@@ -347,7 +347,7 @@ final class PartitionState implements CommandTarget {
     if (!slots.contains(request.getLink().getSlot())) {
       return request.getLink().getRowNumber();
     }
-    recordErasure(false);
+    recordErasure(request.getLink().getScrubsAllPartitions());
     return changes.eraseLabels(request, context);
   }
 

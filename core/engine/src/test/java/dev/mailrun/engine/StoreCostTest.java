@@ -133,6 +133,8 @@ class StoreCostTest {
     assertThat(run.getEvent(1).hasPayload()).isFalse();
     assertThat(run.getEvent(1900).hasPayload()).isFalse();
     assertCost(230, () -> run.openWait(createWait("scan")));
+    run.send("scan", "last");
+    assertCost(230, run::continueAsNew);
     assertThat(run.getEvent(2000).hasPayload()).isFalse();
   }
 

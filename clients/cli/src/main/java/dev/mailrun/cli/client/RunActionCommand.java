@@ -53,7 +53,11 @@ public abstract class RunActionCommand extends ClientCommand {
 
     @Override
     ObjectNode createBody(JsonNode listedRun) {
-      return ApiClient.createObject().put("reason", reason);
+      ObjectNode body = ApiClient.createObject().put("reason", reason);
+      // A later run may have the ID of a listed one.
+      return listedRun.hasNonNull("instanceId")
+          ? body.set("instanceId", listedRun.get("instanceId"))
+          : body;
     }
   }
 

@@ -202,6 +202,25 @@ public final class ChildStops {
     return true;
   }
 
+  /** Precedes the close of {@code run} with a failure. Only its first close notifies its parent. */
+  public static void recordFailure(Run run, LogContext context) {
+    if (!run.record.getParentRunId().isEmpty()
+        && !run.record.getResetOrBuilder().getWasReopened()
+        && context.rules().stopsResettableChildren()) {
+      run.record.getResetBuilder().setKeepsClosePolicy(true);
+    }
+  }
+
+  /**
+   * Returns whether the parent of the failed {@code run} may have dropped its close policy. Version
+   * 4 did so at the outcome, and a child does not know its policy.
+   */
+  public static boolean mayEscapeClosePolicy(Run run, LogContext context) {
+    return !run.record.getParentRunId().isEmpty()
+        && !run.record.getResetOrBuilder().getKeepsClosePolicy()
+        && context.rules().stopsResettableChildren();
+  }
+
   /** Returns whether {@code run} is the child that {@code request} names. */
   public static boolean isAddressee(Run run, ParentRequest request) {
     return request.getParentInstanceId() == run.record.getParentInstanceId()

@@ -1,15 +1,11 @@
 package dev.mailrun.engine.child;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_UNREAD;
-import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.StoredEvent;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.protocol.ChildOutcome;
 import dev.mailrun.protocol.SendEvent;
 
 /**
@@ -93,20 +89,6 @@ public final class Children {
   static boolean hasFinalOutcome(Run parent, long instanceId) {
     long sequence = parent.mailbox.findSequence(Identifiers.formatOutcomeReferenceId(instanceId));
     return sequence != 0 && !parent.mailbox.getEvent(sequence).getIsChildFailure();
-  }
-
-  /** Returns whether {@code send} is the outcome of a child that has failed. */
-  public static boolean isFailure(SendEvent send, LogContext context) {
-    if (!Mailbox.isChildOutcomeName(send.getName()) || !context.rules().stopsResettableChildren()) {
-      return false;
-    }
-    try {
-      return ChildOutcome.parseFrom(send.getPayload().getData()).getStatus() == RUN_STATUS_FAILED;
-    } catch (InvalidProtocolBufferException e) {
-      // An exception would stop every replica. The handler gets the error when it reads the
-      // outcome.
-      return false;
-    }
   }
 
   public static boolean hasOutcome(Run parent, long instanceId) {

@@ -3,6 +3,7 @@ package dev.mailrun.engine.deadletter;
 import static dev.mailrun.protocol.EventState.EVENT_STATE_READ;
 
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.InheritedRead;
 import dev.mailrun.engine.format.LastRead;
 import dev.mailrun.engine.format.LastReadOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
@@ -29,9 +30,9 @@ public final class LastReads {
   private LastReads() {}
 
   /** Ends the last read if {@code wait}, which the handler opens, is an event wait. */
-  public static void beginWait(Run run, WaitEntry wait) {
+  public static void beginWait(Run run, WaitEntry wait, LogContext context) {
     if (run.record.hasLastRead() && EventReads.isEventWait(wait)) {
-      endRead(run);
+      replaceRead(run, run.history.getLength(), context);
     }
   }
 
@@ -49,7 +50,7 @@ public final class LastReads {
     }
   }
 
-  /** Records one page of closeMailbox. All its pages are one read. */
+  /** Records one page of closeMailbox, the last entry. All its pages are one read. */
   public static void recordDrainedPage(
       Run run,
       List<Long> sequences,
@@ -57,7 +58,10 @@ public final class LastReads {
       boolean followsEarlierPage,
       LogContext context) {
     if (!getRead(run).getDrainIncomplete()) {
-      endRead(run);
+      replaceRead(run, run.history.getLength() - 1, context);
+    } else if (context.rules().restoresWholeState()) {
+      // With a page in this generation, the read is not inherited.
+      run.record.getLastReadBuilder().clearHistoryDiscarded();
     }
     LastRead.Builder read = run.record.getLastReadBuilder().setDrainIncomplete(hasMore);
     if (!hasMore) {
@@ -122,8 +126,8 @@ public final class LastReads {
 
   /** Ends the last read of a run that closes without a failure. Retention purges its payloads. */
   public static void endFinalRead(Run run) {
+    run.record.clearInheritedRead();
     if (run.record.hasLastRead()) {
-      run.record.getLastReadBuilder().clearHistoryDiscarded();
       endRead(run);
     }
   }
@@ -143,8 +147,47 @@ public final class LastReads {
     return run.record.getLastReadOrBuilder();
   }
 
+  /** Ends the last read at the entry at {@code position}, which a reset may discard. */
+  private static void replaceRead(Run run, int position, LogContext context) {
+    LastRead read = run.record.getLastRead();
+    endRead(run);
+    if (read.getHistoryDiscarded() && context.rules().restoresWholeState()) {
+      run.record.getInheritedReadBuilder().setRead(read).setEndPosition(position);
+    } else if (read.getHistoryDiscarded()) {
+      purgePayloads(run, read);
+    }
+  }
+
+  /**
+   * Makes the read of an earlier generation the last read again, if a reset to {@code position} has
+   * discarded all later ones. Returns whether it has.
+   */
+  public static boolean restoreInheritedRead(Run run, int position) {
+    InheritedRead inherited = run.record.getInheritedRead();
+    if (!inherited.hasRead() || position > inherited.getEndPosition()) {
+      return false;
+    }
+    run.record.setLastRead(inherited.getRead()).clearInheritedRead();
+    return true;
+  }
+
+  /** Deletes the inherited read with the history of the generation that has ended it. */
+  public static void deleteInheritedRead(Run run) {
+    purgePayloads(run, run.record.getInheritedRead().getRead());
+    run.record.clearInheritedRead();
+  }
+
+  private static void purgePayloads(Run run, LastRead read) {
+    for (long sequence : read.getSequencesList()) {
+      StoredEvent event = run.mailbox.getEvent(sequence);
+      if (event.getState() == EVENT_STATE_READ) {
+        run.mailbox.purgePayload(sequence, event);
+      }
+    }
+  }
+
   /** Ends the last read. It touches a bounded number of events. */
-  static void endRead(Run run) {
+  private static void endRead(Run run) {
     LastReadOrBuilder read = getRead(run);
     for (int index = 0; index < read.getUndecodableSequencesCount(); index++) {
       long sequence = read.getUndecodableSequences(index);
@@ -152,16 +195,10 @@ public final class LastReads {
       event.getDecodeFailureBuilder().setCompletedSteps(read.getCompletedSteps());
       run.mailbox.setEvent(sequence, event);
     }
-    for (int index = 0; read.getHistoryDiscarded() && index < read.getSequencesCount(); index++) {
-      StoredEvent event = run.mailbox.getEvent(read.getSequences(index));
-      if (event.getState() == EVENT_STATE_READ) {
-        run.mailbox.purgePayload(read.getSequences(index), event);
-      }
-    }
     run.record.clearLastRead();
   }
 
-  /** Returns whether {@link #endRead} reads events. */
+  /** Returns whether {@link #beginWait} may read events. */
   public static boolean hasEventsToUpdate(Run run) {
     LastReadOrBuilder read = getRead(run);
     return read.getHistoryDiscarded() || read.getUndecodableSequencesCount() > 0;
@@ -169,6 +206,7 @@ public final class LastReads {
 
   public static void recordContinueAsNew(Run run, LogContext context) {
     RunRecord.Builder record = run.record;
+    deleteInheritedRead(run);
     if (record.hasLastRead()) {
       record.getLastReadBuilder().setHistoryDiscarded(true);
     }
@@ -187,7 +225,8 @@ public final class LastReads {
     long heldSequence = getRead(run).getFirstDrainedSequence();
     return lastSequence != 0
         && !run.isClosed()
-        && (heldSequence == 0 || heldSequence > lastSequence);
+        && (heldSequence == 0 || heldSequence > lastSequence)
+        && run.record.getInheritedRead().getRead().getFirstDrainedSequence() == 0;
   }
 
   /** Deletes those payloads among {@code maxEventCount} events. */

@@ -14,6 +14,7 @@ import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.EventReads;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
+import dev.mailrun.protocol.MarkerKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -83,6 +84,20 @@ public final class Withdrawal {
       }
     }
     return mayHaveResent;
+  }
+
+  /** Returns whether another run may get an event whose decoding error is among {@code entries}. */
+  public static boolean hasResentUndecodableEvent(Run run, List<HistoryEntry> entries) {
+    return entries.stream()
+        .map(HistoryEntry::getMarker)
+        .filter(marker -> marker.getKind() == MarkerKind.MARKER_KIND_DECODE_FAILURE)
+        .filter(marker -> run.mailbox.hasEvent(marker.getValue()))
+        .map(marker -> run.mailbox.getEvent(marker.getValue()))
+        .anyMatch(
+            event ->
+                Resends.isPending(event)
+                    || Resends.isAccepted(event)
+                    || event.getDeliveryUnknown());
   }
 
   /** Withdraws the dead letters that the close has made. The run is still closed. */

@@ -2,6 +2,7 @@ package dev.mailrun.engine.erasure;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.StoredEvent;
+import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.EraseLabels;
 import dev.mailrun.protocol.FeedLink;
@@ -38,7 +39,7 @@ public final class Erasures {
       StoredEvent event = run.mailbox.getEvent(sequence);
       String referenceId = Keys.eraseKey(event.getReferenceId(), run.record.getInstanceId());
       if (context.rules().scrubsKeysAtErasure()) {
-        addKeyLink(run, Keys.parseReference(event.getReferenceId()).key());
+        addKeyLink(run, event.getReferenceId());
       }
       run.payloads.release(event.getPayload());
       run.mailbox.setEvent(sequence, ErasedRecords.eraseEvent(event, referenceId));
@@ -52,13 +53,19 @@ public final class Erasures {
    * The log and the queue of a key may have had the payload. A link without a row makes its
    * partition scrub its disks. It goes first, because the outbox may be delivering the last link.
    */
-  private static void addKeyLink(Run run, String key) {
-    if (key.isEmpty()) {
-      return;
-    }
-    int slot = Slots.computeSlot(Keys.formatRecordId(key));
-    if (run.record.getFeedLinksList().stream().noneMatch(link -> link.getSlot() == slot)) {
-      run.record.addFeedLinks(0, FeedLink.newBuilder().setSlot(slot));
+  private static void addKeyLink(Run run, String referenceId) {
+    String key = Keys.parseReference(referenceId).key();
+    if (!key.isEmpty()) {
+      int slot = Slots.computeSlot(Keys.formatRecordId(key));
+      if (run.record.getFeedLinksList().stream().noneMatch(link -> link.getSlot() == slot)) {
+        run.record.addFeedLinks(0, FeedLink.newBuilder().setSlot(slot));
+      }
+    } else if (Identifiers.isResendReferenceId(referenceId)
+        && run.record.getFeedLinksList().stream().noneMatch(FeedLink::getScrubsAllPartitions)) {
+      // The reference ID does not name the key that may have had the dead letter.
+      run.record.addFeedLinks(
+          0,
+          FeedLink.newBuilder().setSlot(Slots.computeSlot(run.runId)).setScrubsAllPartitions(true));
     }
   }
 

@@ -51,7 +51,7 @@ final class KeyClaims {
       case KEY_OPERATION_SUBSCRIBE -> subscribe(key, command, isNewKey, context);
       default -> {
         KeyRecords.raiseFence(key, claim.getDeliveryStamp());
-        yield Subscribers.endSubscription(key, claim.getMember())
+        yield Subscribers.endSubscription(key, claim.getMember(), context)
             ? RunResults.OK
             : DELIVERY_PENDING;
       }
@@ -61,7 +61,7 @@ final class KeyClaims {
   private static void applyHandover(Run key, KeyHandover handover, LogContext context) {
     KeyRecord.Builder state = key.record.getKeyRecordBuilder();
     if (!state.getHolder().getMember().equals(handover.getMember())) {
-      Subscribers.endSubscription(key, handover.getMember());
+      Subscribers.endSubscription(key, handover.getMember(), context);
     } else if (handover.getAfterSequence() == state.getCopiedSequence()
         && !KeyRecords.isHolderReceiving(key)) {
       KeyReferences.addHandover(key, handover, context);
@@ -166,7 +166,10 @@ final class KeyClaims {
       }
       receivers.put(claim.getMember(), receiver);
       KeyRedirections.recordReceiver(state, claim.getMember());
-      Subscribers.storeBucket(key, bucket, receivers);
+      Subscribers.storeBucket(key, bucket, receivers, context);
+      // Its buffered events precede the range that its bucket stands for.
+      KeyReferences.addFormerSubscriber(
+          key, claim.getMember(), receiver.getPosition(), receiver.getStart(), context);
       if (subscriberCount == 0) {
         KeyRecords.advanceEpoch(key);
       }

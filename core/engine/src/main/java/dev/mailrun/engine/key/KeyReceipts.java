@@ -41,7 +41,7 @@ final class KeyReceipts {
     if (recorder.state.getHolder().getMember().equals(first)) {
       recorder.recordHolderReceipt(receipts.getFirst(), context);
     } else {
-      recorder.recordSubscriberReceipts(Subscribers.computeBucket(first), receipts);
+      recorder.recordSubscriberReceipts(Subscribers.computeBucket(first), receipts, context);
     }
   }
 
@@ -72,7 +72,7 @@ final class KeyReceipts {
                 : Millis.addSaturated(startTime, context.policy().getRunRetentionMs()));
   }
 
-  private void recordSubscriberReceipts(int bucket, List<KeyReceipt> receipts) {
+  private void recordSubscriberReceipts(int bucket, List<KeyReceipt> receipts, LogContext context) {
     Map<KeyMember, KeyReceiver> receivers = Subscribers.loadBucket(key, bucket);
     for (KeyReceipt receipt : receipts) {
       KeyReceiver receiver = receivers.get(receipt.getMember());
@@ -84,7 +84,7 @@ final class KeyReceipts {
         receivers.put(receipt.getMember(), advanced.build());
       }
     }
-    Subscribers.storeBucket(key, bucket, receivers);
+    Subscribers.storeBucket(key, bucket, receivers, context);
   }
 
   private boolean isCurrent(KeyReceiver receiver, KeyReceipt receipt) {

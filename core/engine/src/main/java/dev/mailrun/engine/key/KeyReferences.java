@@ -2,6 +2,7 @@ package dev.mailrun.engine.key;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.format.KeyReceiver;
 import dev.mailrun.engine.format.KeyRecord;
 import dev.mailrun.engine.format.KeyRecordOrBuilder;
 import dev.mailrun.engine.format.KeyReference;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reference IDs that a key deduplicates itself: those of queued events, and those of the
  * holders before the last. Each is kept for the run retention, and for another whenever the key
- * still has its event or the holder that has it still exists.
+ * still has its event or a holder or subscriber that may have it still exists.
  */
 public final class KeyReferences {
   private static final int MAX_EXPIRED_COUNT = 256;
@@ -78,6 +79,21 @@ public final class KeyReferences {
     }
   }
 
+  /** Keeps the IDs of the events from {@code start} to {@code end} while {@code member} exists. */
+  static void addFormerSubscriber(
+      Run key, KeyMember member, long start, long end, LogContext context) {
+    if (start < end && context.rules().keepsReferencesWithHolders()) {
+      ReferenceBatch.Builder batch = ReferenceBatch.newBuilder();
+      batch
+          .getFormerSubscriberBuilder()
+          .setMember(member.toBuilder().clearClaimId())
+          .setStart(start)
+          .setEnd(end);
+      addBatch(key, batch, context);
+      FormerSubscribers.addRange(key.record.getKeyRecordBuilder(), start, end);
+    }
+  }
+
   /** Records that {@code holder} has stored a queued event. */
   static void recordHolder(Run key, String referenceId, KeyMember holder, long sequence) {
     KeyReference reference = findReference(key, referenceId);
@@ -97,7 +113,8 @@ public final class KeyReferences {
   static void recordDequeued(Run key, String referenceId, long number) {
     KeyReference reference = findReference(key, referenceId);
     if (reference != null && reference.getQueueEnd() == number + 1) {
-      putReference(key, referenceId, reference.toBuilder().clearQueueEnd());
+      putReference(
+          key, referenceId, reference.toBuilder().clearQueueEnd().setFormerQueueEnd(number + 1));
     }
   }
 
@@ -127,11 +144,17 @@ public final class KeyReferences {
         scheduleBatch(state, batch, context);
         break;
       }
+      if (batch.hasFormerSubscriber()) {
+        expireFormerSubscriber(key, batch.getFormerSubscriber(), answer, context);
+        expiredCount++;
+        continue;
+      }
       ReferenceBatch.Builder undecided = batch.toBuilder().clearReferenceIds();
       for (String referenceId : batch.getReferenceIdsList()) {
         KeyMember holder = findEarlierHolder(key, referenceId, context);
         boolean isAnswered = answer != null && holder != null && holder.equals(answer.getMember());
         if (mayHaveEvent(key, referenceId)
+            || maySubscriberHaveEvent(key, referenceId, context)
             || (answer != null && isAnswered && !KeyReceipts.isRunGone(answer))) {
           renewed.addReferenceIds(referenceId);
         } else if (holder == null || isAnswered) {
@@ -145,8 +168,7 @@ public final class KeyReferences {
       // An outbox that lacks the answer must not queue its event again.
       KeyRecords.raiseFence(key, batch.getDeliveryStamp());
       if (undecided.getReferenceIdsCount() == 0) {
-        key.items.delete(RunItems.Kind.KEY_REFERENCE_BATCH, state.getFirstBatch());
-        state.setFirstBatch(state.getFirstBatch() + 1);
+        deleteFirstBatch(key);
       } else if (undecided.getReferenceIdsCount() < batch.getReferenceIdsCount()) {
         key.items.put(
             RunItems.Kind.KEY_REFERENCE_BATCH,
@@ -157,6 +179,42 @@ public final class KeyReferences {
     if (renewed.getReferenceIdsCount() > 0) {
       addBatch(key, renewed, context);
     }
+  }
+
+  /** Deletes or renews the first batch, which is that of {@code subscriber}, or asks that run. */
+  private static void expireFormerSubscriber(
+      Run key, KeyReceiver subscriber, @Nullable KeyReceipt answer, LogContext context) {
+    if (answer == null || !answer.getMember().equals(subscriber.getMember())) {
+      key.record.getKeyRecordBuilder().setEarlierHolder(subscriber.getMember());
+      return;
+    }
+    if (!KeyReceipts.isRunGone(answer)) {
+      addFormerSubscriber(
+          key, subscriber.getMember(), subscriber.getStart(), subscriber.getEnd(), context);
+    }
+    deleteFirstBatch(key);
+  }
+
+  private static void deleteFirstBatch(Run key) {
+    KeyRecord.Builder state = key.record.getKeyRecordBuilder();
+    key.items.delete(RunItems.Kind.KEY_REFERENCE_BATCH, state.getFirstBatch());
+    FormerSubscribers.removeExpiredRanges(state.setFirstBatch(state.getFirstBatch() + 1));
+  }
+
+  /** An event that a subscriber has can still become its dead letter, even after it was read. */
+  private static boolean maySubscriberHaveEvent(Run key, String referenceId, LogContext context) {
+    KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
+    KeyReference reference =
+        context.rules().keepsReferencesWithHolders()
+                && (state.getBucketsCount() > 0 || state.hasSubscribedRanges())
+            ? findReference(key, referenceId)
+            : null;
+    long number =
+        reference == null
+            ? -1
+            : Math.max(reference.getQueueEnd(), reference.getFormerQueueEnd()) - 1;
+    return FormerSubscribers.mayHaveEvent(state, number)
+        || state.getBucketsList().stream().anyMatch(bucket -> bucket.getMinStart() <= number);
   }
 
   /**

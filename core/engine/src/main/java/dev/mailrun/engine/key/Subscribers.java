@@ -1,6 +1,7 @@
 package dev.mailrun.engine.key;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.BucketSummary;
 import dev.mailrun.engine.format.KeyReceiver;
 import dev.mailrun.engine.format.SubscriberBucket;
@@ -65,10 +66,15 @@ public final class Subscribers {
   }
 
   /** Stores a bucket, without the receivers that have reached their end. */
-  static void storeBucket(Run key, int bucket, Map<KeyMember, KeyReceiver> receivers) {
-    receivers
-        .values()
-        .removeIf(receiver -> receiver.hasEnd() && receiver.getPosition() >= receiver.getEnd());
+  static void storeBucket(
+      Run key, int bucket, Map<KeyMember, KeyReceiver> receivers, LogContext context) {
+    for (KeyReceiver receiver : List.copyOf(receivers.values())) {
+      if (receiver.hasEnd() && receiver.getPosition() >= receiver.getEnd()) {
+        receivers.remove(receiver.getMember());
+        KeyReferences.addFormerSubscriber(
+            key, receiver.getMember(), receiver.getStart(), receiver.getEnd(), context);
+      }
+    }
     List<BucketSummary> summaries = new ArrayList<>(listSummaries(key));
     summaries.removeIf(summary -> summary.getIndex() == bucket);
     if (receivers.isEmpty()) {
@@ -77,7 +83,7 @@ public final class Subscribers {
       SubscriberBucket item =
           SubscriberBucket.newBuilder().addAllReceivers(receivers.values()).build();
       key.items.put(RunItems.Kind.KEY_SUBSCRIBERS, bucket, item.toByteArray());
-      summaries.add(summarizeBucket(bucket, item));
+      summaries.add(summarizeBucket(bucket, item, context));
       summaries.sort(Comparator.comparingInt(BucketSummary::getIndex));
     }
     ByteString previousPrefix = findCommonPrefix(key);
@@ -109,10 +115,13 @@ public final class Subscribers {
     return length < 0 ? first : first.substring(0, length);
   }
 
-  private static BucketSummary summarizeBucket(int bucket, SubscriberBucket item) {
+  private static BucketSummary summarizeBucket(
+      int bucket, SubscriberBucket item, LogContext context) {
     int subscriberCount = 0;
     long minPosition = Long.MAX_VALUE;
+    long minStart = context.rules().keepsReferencesWithHolders() ? Long.MAX_VALUE : 0;
     for (KeyReceiver receiver : item.getReceiversList()) {
+      minStart = Math.min(minStart, receiver.getStart());
       subscriberCount += receiver.hasEnd() ? 0 : 1;
       minPosition = Math.min(minPosition, receiver.getPosition());
     }
@@ -121,6 +130,7 @@ public final class Subscribers {
         .setReceiverCount(item.getReceiversCount())
         .setSubscriberCount(subscriberCount)
         .setMinPosition(minPosition)
+        .setMinStart(minStart)
         .setCommonPrefix(
             item.getReceiversList().stream()
                 .filter(receiver -> !receiver.hasEnd())
@@ -133,7 +143,7 @@ public final class Subscribers {
   /**
    * Addresses no later event to {@code member}. Returns whether it has answered all earlier ones.
    */
-  static boolean endSubscription(Run key, KeyMember member) {
+  static boolean endSubscription(Run key, KeyMember member, LogContext context) {
     int bucket = computeBucket(member);
     Map<KeyMember, KeyReceiver> receivers = loadBucket(key, bucket);
     KeyReceiver receiver = receivers.get(member);
@@ -141,7 +151,7 @@ public final class Subscribers {
       receivers.put(
           member,
           receiver.toBuilder().setEnd(key.record.getKeyRecordOrBuilder().getEndEvent()).build());
-      storeBucket(key, bucket, receivers);
+      storeBucket(key, bucket, receivers, context);
     }
     return !receivers.containsKey(member);
   }

@@ -43,8 +43,9 @@ public final class CancelHandler extends RunCommandHandler {
 
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
-    if (command.getCancel().hasParent()
-        && !ChildStops.isAddressee(run, command.getCancel().getParent())) {
+    if (!run.matchesInstanceId(command.getCancel().getInstanceId())
+        || (command.getCancel().hasParent()
+            && !ChildStops.isAddressee(run, command.getCancel().getParent()))) {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
     if (command.getCancel().hasParent() && ChildStops.recordStopOfClosedChild(run, context)) {

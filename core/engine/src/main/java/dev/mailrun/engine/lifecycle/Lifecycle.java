@@ -151,6 +151,7 @@ public final class Lifecycle {
     setFailure(run, failure);
     if (!isCancellationDelivered(run)) {
       PriorStates.recordFailure(run, context);
+      ChildStops.recordFailure(run, context);
     }
     recordClose(
         run,

@@ -60,8 +60,9 @@ public final class TerminateHandler extends RunCommandHandler {
 
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
-    if (command.getTerminate().hasParent()
-        && !ChildStops.isAddressee(run, command.getTerminate().getParent())) {
+    if (!run.matchesInstanceId(command.getTerminate().getInstanceId())
+        || (command.getTerminate().hasParent()
+            && !ChildStops.isAddressee(run, command.getTerminate().getParent()))) {
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
     if (command.getTerminate().hasParent() && ChildStops.recordStopOfClosedChild(run, context)) {

@@ -129,8 +129,7 @@ public final class Mailbox {
    * history is deleted. Returns whether it did.
    */
   public boolean sealPayload(long sequence, StoredEvent event) {
-    if (event.getState() != EVENT_STATE_READ
-        || isInRead(record.getLastReadOrBuilder(), sequence, event)) {
+    if (event.getState() != EVENT_STATE_READ || outlivesHistory(sequence, event)) {
       return false;
     }
     setEvent(
@@ -312,12 +311,21 @@ public final class Mailbox {
     }
   }
 
+  /**
+   * Returns whether a failure can make a dead letter of the read {@code event}, also after a reset.
+   */
+  private boolean outlivesHistory(long sequence, StoredEvent event) {
+    return isInRead(record.getLastReadOrBuilder(), sequence, event)
+        || (record.hasInheritedRead()
+            && isInRead(record.getInheritedRead().getRead(), sequence, event));
+  }
+
   /** Purges the payload of an event of a deleted history entry, unless a re-send may need it. */
   public void releaseReadPayload(long sequence) {
     StoredEvent event = getEvent(sequence);
     boolean isUnused =
         event.getState() == EVENT_STATE_READ
-            ? !isInRead(record.getLastReadOrBuilder(), sequence, event)
+            ? !outlivesHistory(sequence, event)
             : event.hasDecodeFailure() && event.getAcknowledged();
     if (isUnused) {
       purgePayload(sequence, event);

@@ -329,7 +329,8 @@ public final class Outbox {
             .build();
     SendEvent.Builder send =
         createSend(run, Limits.CHILD_EVENT_PREFIX + run.runId, payload, context)
-            .setTargetInstanceId(record.getParentInstanceId());
+            .setTargetInstanceId(record.getParentInstanceId())
+            .setIsChildFailure(record.getResetOrBuilder().getKeepsClosePolicy());
     if (record.hasParentGeneration()) {
       send.setTargetGeneration(record.getParentGeneration())
           .setReferenceId(Identifiers.formatOutcomeReferenceId(record.getInstanceId()));

@@ -53,6 +53,11 @@ public final class Identifiers {
         + truncateText(suffix, MAX_RESEND_SUFFIX_CODE_POINTS);
   }
 
+  public static boolean isResendReferenceId(String referenceId) {
+    return OutboxReferenceIds.isReserved(referenceId)
+        && referenceId.startsWith("resend:", OutboxReferenceIds.formatPrefix(0).length());
+  }
+
   public static String formatFollowUpRunId(String runId, long instanceId) {
     return truncateText(runId, MAX_FOLLOW_UP_PREFIX_CODE_POINTS)
         + FOLLOW_UP_INFIX

@@ -90,6 +90,11 @@ public final class Run {
         || key.getBucketsCount() > 0;
   }
 
+  /** Returns whether the run meets the precondition {@code instanceId}, where 0 is none. */
+  public boolean matchesInstanceId(long instanceId) {
+    return instanceId == 0 || instanceId == record.getInstanceId();
+  }
+
   /** Returns false once the retention has ended, even if keys remain to be deleted. */
   public boolean isVisible() {
     return !record.getDeleting();

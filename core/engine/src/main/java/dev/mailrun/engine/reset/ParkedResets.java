@@ -23,7 +23,7 @@ final class ParkedResets {
         && run.record.getParked()
         && (request.hasPosition() || request.hasChosenVersion())
         && request.getClosedAt() == 0
-        && (request.getInstanceId() == 0 || request.getInstanceId() == run.record.getInstanceId());
+        && run.matchesInstanceId(request.getInstanceId());
   }
 
   /** Returns the first discarded position. A dry run changes nothing. */

@@ -54,6 +54,11 @@ final class ResetPlan {
 
   static ResetPlan planReset(Run run, ResetRun request, LogContext context) throws Refusal {
     checkState(run, request);
+    if (ChildStops.mayEscapeClosePolicy(run, context)) {
+      throw new Refusal(
+          "The run is a child that failed before release 0.5.0, so its parent's close policy would"
+              + " not stop it; start a new run");
+    }
     var tail = new HistoryTail(run.history);
     ResetPlan plan = planRequest(tail, request, context);
     plan.withdrawal = Withdrawal.prepare(run, HistoryTail.MAX_ITEM_COUNT);
@@ -141,7 +146,7 @@ final class ResetPlan {
 
   private static void checkState(Run run, ResetRun request) throws Refusal {
     RunRecord.Builder record = run.record;
-    if (request.getInstanceId() != 0 && request.getInstanceId() != record.getInstanceId()) {
+    if (!run.matchesInstanceId(request.getInstanceId())) {
       throw new Refusal("The run has another instanceId");
     }
     if (run.getStatus() != RUN_STATUS_FAILED) {

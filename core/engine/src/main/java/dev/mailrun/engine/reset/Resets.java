@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.command.Outcome;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.Withdrawal;
 import dev.mailrun.engine.format.Membership;
 import dev.mailrun.engine.format.PendingReset;
 import dev.mailrun.engine.format.ResetState;
@@ -115,6 +116,13 @@ public final class Resets {
     try {
       ResetPlan plan = ResetPlan.planRetry(run, context);
       if (plan != null) {
+        // The new attempts would decode the event, which the other run processes too.
+        if (context.rules().restoresWholeState()
+            && Withdrawal.hasResentUndecodableEvent(run, plan.getDiscarded())) {
+          throw new Refusal(
+              "An event that it could not decode was re-sent; reset it to position %d with force"
+                  .formatted(plan.getPosition()));
+        }
         Failure failure = run.payloads.loadFailure(run.record.getTaskFailure());
         Rewinds.rewindRun(run, plan, ResetRun.getDefaultInstance(), failure, context);
         run.record.clearHasReplacedFailure();

@@ -3,6 +3,7 @@ package dev.mailrun.engine.reset;
 import static dev.mailrun.protocol.KeyScheme.KEY_SCHEME_POSITION;
 
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.ReadSearches;
 import dev.mailrun.engine.deadletter.Withdrawal;
 import dev.mailrun.engine.format.ResetState;
@@ -68,7 +69,9 @@ final class Rewinds {
     // A hold keeps the names open that are reopened, or whose time has passed since the failure.
     EventDeadlines.recordPresentHold(run, context);
     recordReset(run, plan, request, failure, context);
-    if (context.rules().restoresWholeState() && discarded.stream().anyMatch(Withdrawal::isRead)) {
+    if (!LastReads.restoreInheritedRead(run, plan.getPosition())
+        && context.rules().restoresWholeState()
+        && discarded.stream().anyMatch(Withdrawal::isRead)) {
       ReadSearches.beginSearch(run, context);
     }
   }

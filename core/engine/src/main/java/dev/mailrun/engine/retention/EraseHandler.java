@@ -131,7 +131,7 @@ public final class EraseHandler implements CommandHandler {
   }
 
   private static @Nullable String findRefusal(Run run, EraseRun request) {
-    if (request.getInstanceId() != 0 && request.getInstanceId() != run.record.getInstanceId()) {
+    if (!run.matchesInstanceId(request.getInstanceId())) {
       return "The run has another instanceId";
     }
     if (!run.isClosed()) {

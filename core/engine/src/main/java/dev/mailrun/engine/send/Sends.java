@@ -220,7 +220,7 @@ public final class Sends {
     if (send.getRemainingForwardCount() == 1) {
       run.record.clearAwaitingForwards();
     }
-    if (!Children.isFailure(send, context)) {
+    if (!send.getIsChildFailure()) {
       ChildStops.recordOutcome(run, send);
       return appendEvent(run, send, context);
     }

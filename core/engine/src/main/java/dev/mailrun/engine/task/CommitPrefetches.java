@@ -47,6 +47,9 @@ final class CommitPrefetches {
       RunHandle handle, CommitTask commit, LogContext context) {
     if (commit.hasFail() || commit.hasContinueAsNew()) {
       Run run = handle.getRun();
+      if (run != null && commit.hasContinueAsNew() && run.record.hasInheritedRead()) {
+        return handle.createSpilledPrefetch(LastReads::deleteInheritedRead);
+      }
       return run != null && context.upgrader().isReadSearchNeeded(run)
           ? handle.createSpilledPrefetch(copy -> context.upgrader().recoverLastRead(copy, context))
           : null;
@@ -55,20 +58,21 @@ final class CommitPrefetches {
     HistoryEntry lastEntry =
         entryCount == 0 ? HistoryEntry.getDefaultInstance() : commit.getEntries(entryCount - 1);
     if (lastEntry.hasWait()) {
-      return createWaitPrefetch(handle, lastEntry.getWait());
+      return createWaitPrefetch(handle, lastEntry.getWait(), context);
     }
     return lastEntry.hasCloseMailbox()
         ? handle.createSpilledPrefetch(CommitPrefetches::readUndrainedEvents)
         : null;
   }
 
-  private static @Nullable ItemPrefetch createWaitPrefetch(RunHandle handle, WaitEntry wait) {
+  private static @Nullable ItemPrefetch createWaitPrefetch(
+      RunHandle handle, WaitEntry wait, LogContext context) {
     Run run = handle.getRun();
     if (run != null && LastReads.hasEventsToUpdate(run) && run.mailbox.hasSpilled()) {
       return handle.createSpilledPrefetch(
           copy -> {
             readWaitItems(copy.mailbox, wait);
-            LastReads.beginWait(copy, wait);
+            LastReads.beginWait(copy, wait, context);
           });
     }
     // Each wait moves the head of a queue, so the last encoding would lead to events already read.

@@ -41,7 +41,7 @@ public final class Waits {
         request.toBuilder().clearEvents().clearResolution().setOpenedAt(context.now());
     context.clock().computeDeadline(wait);
     EventDeadlines.limitWait(run, wait);
-    LastReads.beginWait(run, request);
+    LastReads.beginWait(run, request, context);
     List<Long> sequences = readMatchingEvents(run, request);
     LastReads.recordWait(run, request, sequences, context);
     WaitResolution resolution =

@@ -14,6 +14,7 @@ import dev.mailrun.engine.Commands;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
+import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.restore.ArchiveBackups;
 import dev.mailrun.protocol.ChangeFilter;
 import dev.mailrun.protocol.ChangeRange;
@@ -152,6 +153,23 @@ class ErasureTest extends EngineTestBase {
     assertThat(partition.getRun("purged").apply(erase).getCode())
         .isEqualTo(RESULT_CODE_RUN_NOT_FOUND);
     assertThat(partition.engine.getFirstErasureTime()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasureOfAResentEventRequiresAScrubOfAllPartitions(boolean isResent) {
+    // The dead letter may have been that of a key, which the reference ID does not name.
+    run.send(
+        createSend("parcel", 1)
+            .setReferenceId(isResent ? Identifiers.formatResendReferenceId(7, 1, "r1") : "resend:1")
+            .setTargetInstanceId(run.describe().getInstanceId()));
+    run.setUnreadEventPolicy("", "unread");
+    run.complete();
+
+    erase(EraseRun.newBuilder());
+    partition.runBackgroundWork();
+
+    assertThat(partition.engine.getRequiredScrubNumber()).isEqualTo(isResent ? 1 : 0);
   }
 
   @Test

@@ -28,7 +28,6 @@ import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReplyState;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -254,9 +253,6 @@ class KeyRetentionTest extends KeyTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/fix-reset-09-dead-letter-of-subscriber.md",
-      messagePattern = "the answer to the retry")
   void referenceIdLastsAsLongAsTheDeadLetterOfASubscriber() {
     TestRun subscriber = startMember("subscriber", KEY_OPERATION_SUBSCRIBE);
     send("a", false);
@@ -268,5 +264,49 @@ class KeyRetentionTest extends KeyTestBase {
 
     assertThat(subscriber.describe().getDeadLetterCount()).isEqualTo(1);
     assertThat(send("a", false)).as("the answer to the retry").startsWith("DUPLICATE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceIdLastsUntilItsSubscriberIsPurged(boolean isBuffered) {
+    run.complete();
+    if (isBuffered) {
+      send("a", true);
+    }
+    TestRun subscriber = startMember("subscriber", KEY_OPERATION_SUBSCRIBE);
+    send("a", false);
+    serveKey();
+    IntStream.range(0, 3).forEach(index -> advanceTime(RETENTION_MILLIS));
+    subscriber.complete();
+    finish(subscriber);
+    for (int count = 0; count < 4; count++) {
+      assertThat(send("a", true)).startsWith("DUPLICATE");
+      advanceTime(RETENTION_MILLIS);
+    }
+
+    subscriber.acknowledge(1);
+    IntStream.range(0, 4).forEach(index -> advanceTime(RETENTION_MILLIS));
+    assertThat(partition.exportRows()).isEmpty();
+  }
+
+  @Test
+  void formerSubscribersKeepOnlyTheReferenceIdsOfTheirOwnEvents() {
+    for (int index = 0; index < 40; index++) {
+      TestRun subscriber = startMember("subscriber-" + index, KEY_OPERATION_SUBSCRIBE);
+      send("event-" + index, false);
+      serveKey();
+      if (index % 2 == 1 || index > 36) {
+        subscriber.openWait(createWait("scan"));
+      }
+      subscriber.complete();
+      finish(subscriber);
+    }
+    IntStream.range(0, 4).forEach(index -> advanceTime(RETENTION_MILLIS));
+    startMember("holder", KEY_OPERATION_CLAIM);
+
+    for (int index = 0; index <= 36; index += 2) {
+      assertThat(send("event-" + index, false)).startsWith("DUPLICATE");
+    }
+    assertThat(send("event-37", false)).startsWith("ACCEPTED");
   }
 }

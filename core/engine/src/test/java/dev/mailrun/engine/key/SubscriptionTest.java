@@ -9,11 +9,13 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.Commands;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.protocol.ClaimKey;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DeliverKeyEvents;
 import dev.mailrun.protocol.KeyMember;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import org.junit.jupiter.api.Test;
@@ -50,10 +52,13 @@ class SubscriptionTest extends KeyTestBase {
   @Test
   void otherEventUnderAnExpiredReferenceIdBecomesADeadLetter() {
     perform(run, KEY_OPERATION_SUBSCRIBE);
-    send("a", false);
-    send("b", false);
-    serveKey();
-    advanceTime(RETENTION_MILLIS);
+    // Like a run with events whose IDs the key has forgotten under version 4.
+    for (String referenceId : new String[] {"a", "b"}) {
+      run.send(
+          Commands.createSend("scan", referenceId)
+              .setReferenceId(Keys.formatReference(KEY, referenceId))
+              .setTargetInstanceId(run.describe().getInstanceId()));
+    }
     Command.Builder other = route("a", false).toBuilder();
     other.getSendBuilder().setName("other");
 

@@ -57,7 +57,6 @@ import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StepEntry;
-import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,6 +66,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResetTest extends EngineTestBase {
@@ -417,6 +417,74 @@ class ResetTest extends EngineTestBase {
     assertThat(run.describe().hasCustomStatus()).isFalse();
   }
 
+  /** The event is inline, external or sealed, and the failed run is mutable or archived. */
+  @ParameterizedTest
+  @CsvSource({"5, 1, false", "60000, 1, false", "100, 300, false", "100, 300, true"})
+  void readOfTheEarlierGenerationKeepsItsPayload(int size, int readCount, boolean isDrained) {
+    Payload payload = createPayload("x".repeat(size));
+    for (int index = 1; index <= readCount; index++) {
+      run.send(createSend("payment", "p" + index).setPayload(payload));
+      if (isDrained && index == readCount) {
+        run.closeMailbox();
+      } else {
+        run.openWait(createWait("payment"));
+      }
+    }
+    run.continueAsNew();
+    run.commit(createCommit(createStep("book", "done")));
+    for (int index = 0; index < readCount; index++) {
+      run.openWait(createWait("customs").setTimeoutMs(0));
+    }
+    failAtStep();
+    partition.now += Duration.ofDays(1).toMillis();
+    partition.runBackgroundWork();
+    reset(atPosition(2).setForce(true));
+    failAtStep();
+    assertThat(run.describe().getDeadLetterCount()).as("after a kept wait").isZero();
+
+    assertThat(reset(atPosition(1).setForce(true)).getCode()).isEqualTo(RESULT_CODE_OK);
+    failAtStep();
+    partition.runBackgroundWork();
+
+    assertThat(run.describe().getDeadLetterCount()).isOne();
+    assertThat(run.getEvent(readCount).getState()).isEqualTo(EVENT_STATE_DEAD_LETTER);
+    assertThat(run.getEvent(readCount).getPayload().getData()).isEqualTo(payload.getData());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumeKeepsAStepWhoseUndecodableEventIsResent(boolean isDelivered) {
+    partition.startRun("other");
+    run.send("payment", "p1");
+    run.openWait(createWait("payment"));
+    HistoryEntry.Builder error = createDecodeFailure(1).toBuilder();
+    error.getMarkerBuilder().setName(EventReads.NEXT_STEP_MARKER_NAME);
+    run.commit(createCommit(error.build(), FAILED_STEP));
+    run.apply(
+        Command.newBuilder()
+            .setFailTask(
+                FailTask.newBuilder()
+                    .setInstanceId(run.describe().getInstanceId())
+                    .setPosition(3)
+                    .setPark(true)
+                    .setReplacesFailure(true)
+                    .setCause(Failure.newBuilder().setType("Rejected"))));
+    run.resend(
+        ResendDeadLetter.newBuilder()
+            .setSequence(1)
+            .setTargetRunId("other")
+            .setForce(true)
+            .setRequestToken(1));
+    if (isDelivered) {
+      run.deliverNext();
+    }
+
+    CommandResult result = run.apply(Command.newBuilder().setResume(ResumeRun.newBuilder()));
+
+    assertThat(result.getMessage()).contains("re-sent");
+    assertThat(run.describe().getHistoryLength()).isEqualTo(3);
+  }
+
   @Test
   void parkedRunWithAResentEventNeedsForce() {
     partition.startRun("other");
@@ -657,9 +725,6 @@ class ResetTest extends EngineTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/fix-reset-05-read-of-earlier-generation.md",
-      messagePattern = "the payment after the second failure")
   void readOfTheEarlierGenerationIsADeadLetterAfterASecondFailure() {
     run.send("payment", "p1");
     run.openWait(createWait("payment"));

@@ -60,7 +60,7 @@ public class PayloadLifetimeTest extends EngineTestBase {
   }
 
   @Test
-  void drainedEventsOfAnEarlierGenerationLoseTheirPayloadsAtTheNextEventWait() {
+  void drainedEventsOfAnEarlierGenerationLoseTheirPayloadsWithTheNextEventWait() {
     for (int index = 0; index < 600; index++) {
       run.send("payment", "r" + index);
     }
@@ -70,6 +70,10 @@ public class PayloadLifetimeTest extends EngineTestBase {
     assertThat(List.of(1, 600)).allMatch(this::hasPayload);
 
     run.openWait(createWait("payment"));
+    partition.runBackgroundWork();
+    assertThat(List.of(1, 600)).as("a reset may still discard the wait").allMatch(this::hasPayload);
+
+    run.continueAsNew();
     partition.runBackgroundWork();
     assertThat(List.of(1, 300, 600)).noneMatch(this::hasPayload);
   }

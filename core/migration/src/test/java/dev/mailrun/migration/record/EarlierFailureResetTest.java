@@ -22,7 +22,6 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.StartChildEntry;
-import dev.mailrun.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 class EarlierFailureResetTest {
@@ -132,9 +131,6 @@ class EarlierFailureResetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/fix-reset-07-child-of-version-4.md",
-      messagePattern = "the child after the close of its parent")
   void childThatFailedUnderVersion4ObeysItsClosePolicy() {
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(4));
     var start =
@@ -148,9 +144,9 @@ class EarlierFailureResetTest {
     child.fail();
     partition.runBackgroundWork();
     partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder());
-    child.apply(
-        Command.newBuilder()
-            .setReset(ResetRun.newBuilder().setPosition(0).setForce(true).setRequestToken(1)));
+    var reset = ResetRun.newBuilder().setPosition(0).setForce(true).setRequestToken(1);
+    assertThat(child.apply(Command.newBuilder().setReset(reset)).getMessage())
+        .contains("failed before release 0.5.0");
     run.complete();
     partition.runBackgroundWork();
 

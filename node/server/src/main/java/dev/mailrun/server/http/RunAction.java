@@ -38,14 +38,22 @@ record RunAction(
       List.of(
           new RunAction(
               "cancel",
-              List.of("reason"),
-              (command, body) -> command.getCancelBuilder().setReason(readReason(body)),
+              List.of("reason", "instanceId"),
+              (command, body) ->
+                  command
+                      .getCancelBuilder()
+                      .setReason(readReason(body))
+                      .setInstanceId(readInstanceId(body)),
               ACCEPTED,
               "cancel_requested"),
           new RunAction(
               "terminate",
-              List.of("reason"),
-              (command, body) -> command.getTerminateBuilder().setReason(readReason(body)),
+              List.of("reason", "instanceId"),
+              (command, body) ->
+                  command
+                      .getTerminateBuilder()
+                      .setReason(readReason(body))
+                      .setInstanceId(readInstanceId(body)),
               ACCEPTED,
               "terminated"),
           new RunAction(

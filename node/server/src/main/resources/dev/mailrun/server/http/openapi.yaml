@@ -1466,6 +1466,7 @@ components:
       type: object
       properties:
         reason: {type: string}
+        instanceId: {type: string, description: A precondition.}
     Resend:
       type: object
       required: [runId]

@@ -24,7 +24,7 @@ const MAX_RUN_COUNT = 1_000_000;
 
 const WITH_REASON = {
   createFields: () => [createInput('Reason', 'reason')],
-  createBody: ({reason}) => ({reason}),
+  createBody: ({reason}, {instanceId}) => ({reason, instanceId}),
 };
 
 /** An action without `hasDryRun` is not sent in a dry run, which then only counts the runs. */
