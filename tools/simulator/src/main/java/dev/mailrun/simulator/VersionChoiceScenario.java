@@ -35,6 +35,7 @@ final class VersionChoiceScenario {
   private static final String CHANGE_ID = "carrier";
   private static final String REPAIRED_RUN_ID = "repaired";
   private static final String UNREACHED_RUN_ID = "unreached";
+  private static final String PARKED_RUN_ID = "parked";
   private static final List<String> RUN_IDS = RunSendScenario.createRunIds("order-", 8);
   private static final DeclaredChanges NO_CHANGE = DeclaredChanges.getDefaultInstance();
   private static final DeclaredChanges THE_CHANGE =
@@ -58,6 +59,7 @@ final class VersionChoiceScenario {
   private boolean killsInStep;
   private boolean failsStep;
   private boolean validatesAddress;
+  private boolean packsOrder;
 
   private VersionChoiceScenario(Simulation simulation) {
     this.simulation = simulation;
@@ -73,6 +75,7 @@ final class VersionChoiceScenario {
     scenario.loseTasks();
     scenario.resetRun();
     scenario.resetBeforeUnreachedChange();
+    scenario.resetParkedRun();
   }
 
   private void loseTasks() {
@@ -129,6 +132,11 @@ final class VersionChoiceScenario {
     deploy("old", NO_CHANGE, false);
     startRuns(List.of(REPAIRED_RUN_ID));
     waitForStatus(REPAIRED_RUN_ID, RunStatus.RUN_STATUS_FAILED);
+    // Code without the call ignores a choice, and the next reset ends it.
+    resetAndCheck(
+        ResetRun.newBuilder().setChosenVersion(createChoice(1)),
+        RunStatus.RUN_STATUS_FAILED,
+        Set.of(0));
     deploy("new", THE_CHANGE, true);
     resetAndCheck(ResetRun.newBuilder(), RunStatus.RUN_STATUS_FAILED, Set.of(0));
     resetAndCheck(
@@ -167,21 +175,38 @@ final class VersionChoiceScenario {
     validatesAddress = false;
     deploy("rollback", THE_CHANGE, true);
     simulation.scheduler.runFor(Duration.ofSeconds(random.nextInt(30)));
-    branchesByRunId.clear();
-    execute(
-        Command.newBuilder()
-            .setRunId(UNREACHED_RUN_ID)
-            .setReset(ResetRun.newBuilder().setRequestToken(1)));
+    submitReset(UNREACHED_RUN_ID, ResetRun.newBuilder());
     if (!hasMadeCall) {
       resumeIfUnknown(UNREACHED_RUN_ID, 1);
     }
     waitForBranches(UNREACHED_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(1));
   }
 
-  private void resetAndCheck(ResetRun.Builder reset, RunStatus status, Set<Integer> expected) {
+  /** A parked run discards a step that precedes the branch that it has begun. */
+  private void resetParkedRun() {
+    failsStep = true;
+    packsOrder = true;
+    deploy("packing", NO_CHANGE, false);
+    startRuns(List.of(PARKED_RUN_ID));
+    waitForStatus(PARKED_RUN_ID, RunStatus.RUN_STATUS_FAILED);
+    failsStep = false;
+    packsOrder = false;
+    deploy("unpacked", THE_CHANGE, true);
+    submitReset(PARKED_RUN_ID, ResetRun.newBuilder());
+    waitForStatus(PARKED_RUN_ID, RunStatus.RUN_STATUS_PARKED);
+    submitReset(PARKED_RUN_ID, ResetRun.newBuilder().setPosition(0).setForce(true));
+    resumeIfUnknown(PARKED_RUN_ID, 0);
+    waitForBranches(PARKED_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(0));
+  }
+
+  private void submitReset(String runId, ResetRun.Builder reset) {
     branchesByRunId.clear();
     reset.setRequestToken(random.nextLong() | 1);
-    execute(Command.newBuilder().setRunId(REPAIRED_RUN_ID).setReset(reset));
+    execute(Command.newBuilder().setRunId(runId).setReset(reset));
+  }
+
+  private void resetAndCheck(ResetRun.Builder reset, RunStatus status, Set<Integer> expected) {
+    submitReset(REPAIRED_RUN_ID, reset);
     waitForBranches(REPAIRED_RUN_ID, status, expected);
   }
 
@@ -235,6 +260,9 @@ final class VersionChoiceScenario {
     }
     String runId = context.runId();
     try {
+      if (packsOrder) {
+        context.step("pack", _ -> {});
+      }
       if (validatesAddress) {
         context.step("validate", _ -> executeBranch(runId, 0));
       }
