@@ -10,8 +10,9 @@ first run was reset without force, and timed out as unpaid.
 **Cause.** A key recorded only a holder that had stored events as a receiver, and ignored dead letters that any run had
 refused.
 
-**Fix.** A holder that refuses a queued event is a receiver too. Refusals that 0.4.0 has recorded are not repaired.
+**Fix.** A holder that refuses a queued event is a receiver too. Another tester showed that this missed the refusals under 0.4.0, so the first claim or handover
+at version 5 now records the run that refused the last dead letter.
 
-**Test.** `KeyResetTest.bufferedEventThatAnotherHolderHasRefusedNeedsForce`.
+**Test.** `KeyResetTest.bufferedEventThatAnotherHolderHasRefusedNeedsForce`, and `EarlierKeyResetTest.eventThatAnotherHolderRefusedNeedsForce`.
 
-**Cost.** None.
+**Cost.** After a refusal under 0.4.0, a later holder that is not the last one needs force too.

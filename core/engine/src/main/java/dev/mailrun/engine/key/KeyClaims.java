@@ -76,7 +76,7 @@ final class KeyClaims {
             && state.getCursorsOrBuilder().getReleasedCount() == 0) {
           // Version 4 has granted the claim without examining the dead letters. No event that was
           // queued since has become one, so only earlier holders can have missed them.
-          KeyRedirections.recordExpiredEvents(key);
+          KeyRedirections.recordExpiredEvents(key, handover.getMember());
           KeyRedirections.recordHolder(state, handover.getMember());
         }
         KeyRecords.forgetHolder(key);
@@ -96,7 +96,7 @@ final class KeyClaims {
         return DELIVERY_PENDING;
       }
       if (context.rules().reservesKeysAtReset()) {
-        KeyRedirections.recordExpiredEvents(key);
+        KeyRedirections.recordExpiredEvents(key, claim.getMember());
       }
       CommandResult refusal =
           claim.getRefusesRedirection()

@@ -29,15 +29,31 @@ final class KeyRedirections {
    * Precedes a claim. Records that all earlier holders have missed an event if one has become a
    * dead letter since the last claim, unless a run has refused it. A holder's refusals precede the
    * expiries after it has left, so the last dead letter decides.
+   *
+   * @param member the last holder, or the claimant if the key has forgotten that
    */
-  static void recordExpiredEvents(Run key) {
+  static void recordExpiredEvents(Run key, KeyMember member) {
     KeyRecord.Builder state = key.record.getKeyRecordBuilder();
     long letterCount = key.mailbox.getEventCount();
-    if (letterCount > state.getExaminedLetterCount()
-        && key.mailbox.getEvent(letterCount).getRefusedByRunId().isEmpty()) {
-      state.setLastReceiverId(key.runId).clearLaterHolderInstanceIds();
+    if (letterCount > state.getExaminedLetterCount()) {
+      String refusedByRunId = key.mailbox.getEvent(letterCount).getRefusedByRunId();
+      if (refusedByRunId.isEmpty()) {
+        state.setLastReceiverId(key.runId).clearLaterHolderInstanceIds();
+      } else if (!state.hasExaminedLetterCount()) {
+        recordEarlierRefusal(state, refusedByRunId, member);
+      }
     }
     state.setExaminedLetterCount(letterCount);
+  }
+
+  /** Version 4 did not record the run with {@code runId} as a receiver when it refused an event. */
+  private static void recordEarlierRefusal(
+      KeyRecord.Builder state, String runId, KeyMember member) {
+    if (!runId.equals(member.getRunId())) {
+      state.setLastReceiverId(runId).clearLaterHolderInstanceIds();
+    } else if (!isRedirected(state, member)) {
+      recordReceiver(state, member);
+    }
   }
 
   static void recordHolder(KeyRecord.Builder state, KeyMember member) {
