@@ -51,6 +51,7 @@ import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Task;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -337,9 +338,9 @@ public final class PartitionEngine {
         .setStateMachineVersion(state.getContext().policy().getStateMachineVersion());
   }
 
-  public boolean hasUnreadEvents(RunHandle handle) {
-    Run run = handle.getRun();
-    return run != null && run.record.getUnreadCount() > 0;
+  /** Returns the value of {@code Task.unread_event_names}. */
+  public List<String> listUnreadEventNames(RunHandle handle) {
+    return Tasks.listUnreadEventNames(Objects.requireNonNull(handle.getRun()));
   }
 
   /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */

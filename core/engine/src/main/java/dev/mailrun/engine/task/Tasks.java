@@ -13,6 +13,7 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.format.Cancellation;
+import dev.mailrun.engine.format.NameQueue;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.item.CodecMarks;
 import dev.mailrun.engine.keyscheme.KeySchemes;
@@ -41,6 +42,7 @@ import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StepFailures;
 import dev.mailrun.protocol.Task;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -101,6 +103,18 @@ public final class Tasks {
       task.setUnreadEventPolicy(record.getUnreadEventPolicy());
     }
     return task;
+  }
+
+  /** Omits the names whose queues have spilled, so it reads nothing from the store. */
+  public static List<String> listUnreadEventNames(Run run) {
+    List<String> names = new ArrayList<>(0);
+    for (int index = 0; index < run.record.getNameQueuesCount(); index++) {
+      NameQueue queue = run.record.getNameQueues(index);
+      if (queue.getUnreadCount() > 0) {
+        names.add(queue.getName());
+      }
+    }
+    return names;
   }
 
   /** Returns a prefetch for {@link #buildTask}, or null if the task needs no store read. */

@@ -131,7 +131,7 @@ record TaskRouter(
       task.setWorkerLossCount(losses.count()).setWorkerSurvivalMicros(losses.survivalMicros());
     }
     return task.setToken(token)
-        .setHasUnreadEvents(leadership.getEngine().hasUnreadEvents(run))
+        .addAllUnreadEventNames(leadership.getEngine().listUnreadEventNames(run))
         .setClusterTime(leadership.getClusterTime())
         .setRecoveryId(leadership.getEngine().getRecoveryId());
   }

@@ -22,6 +22,7 @@ import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.internal.migration.AmbiguousHistoryException;
 import dev.mailrun.sdk.internal.migration.EarlierDecoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -329,7 +330,11 @@ final class HistoryCursor implements ScopedState {
   /** Commits an entry that the node resolves, and returns it as recorded without passing it. */
   HistoryEntry resolve(HistoryEntry request) {
     buffer.add(request);
-    int blockingCost = gate.expectsResumption() ? BLOCKING_REPLAY_COST : MAX_REPEATED_REPLAY_COST;
+    boolean expectsResumption =
+        gate.expectsResumption()
+            || !Collections.disjoint(
+                getTask().getUnreadEventNamesList(), request.getWait().getNamesList());
+    int blockingCost = expectsResumption ? BLOCKING_REPLAY_COST : MAX_REPEATED_REPLAY_COST;
     awaitAnswer(drainBuffer(commit -> {}), replayCost >= blockingCost);
     HistoryEntry recorded = peek();
     if (recorded == null) {

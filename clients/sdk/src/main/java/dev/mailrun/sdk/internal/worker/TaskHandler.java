@@ -96,7 +96,7 @@ final class TaskHandler {
 
   /** Is constant while the handler executes, whose thread may call it. */
   boolean expectsResumption() {
-    return isAdmittedToCache || task.getHasUnreadEvents() || hasCommittedEntries();
+    return isAdmittedToCache || hasCommittedEntries();
   }
 
   boolean hasCommittedEntries() {

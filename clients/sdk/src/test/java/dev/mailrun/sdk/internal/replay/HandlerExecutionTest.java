@@ -12,6 +12,7 @@ import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.internal.codec.CodecVersion;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import dev.mailrun.sdk.workflow.Step;
@@ -24,6 +25,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Executions for tasks that only a failover or an upgrade produces. */
 final class HandlerExecutionTest implements TaskOwner {
@@ -57,6 +60,26 @@ final class HandlerExecutionTest implements TaskOwner {
 
     assertThat(takeCommit().getEntriesList()).isEmpty();
     assertThat(keys).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"payment, true", "refund, false"})
+  void uncachedHandlerBlocksOnlyForAnUnreadEventOfItsWait(String unreadName, boolean blocks)
+      throws Exception {
+    task.addUnreadEventNames(unreadName);
+    int recordedCount = HistoryCursor.BLOCKING_REPLAY_COST;
+    HandlerExecution execution =
+        startExecution(
+            (context, input) -> {
+              for (int count = 0; count < recordedCount; count++) {
+                context.parallel(List.of(createStep("scan")));
+              }
+              return context.waitFor(EventKey.of("payment", String.class)).payload();
+            },
+            Collections.nCopies(recordedCount, createEntry("scan")));
+
+    assertThat(decisions.poll(1, MINUTES).blocked()).isEqualTo(blocks);
+    execution.abandon();
   }
 
   @Test
@@ -105,6 +128,11 @@ final class HandlerExecutionTest implements TaskOwner {
   @Override
   public Task getTask() {
     return task.build();
+  }
+
+  @Override
+  public boolean expectsResumption() {
+    return false;
   }
 
   @Override

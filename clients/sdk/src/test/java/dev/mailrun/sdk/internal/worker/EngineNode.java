@@ -210,7 +210,7 @@ final class EngineNode implements Network, KeyValueReader {
     }
     return task.setToken(token)
         .setStateMachineVersion(stateMachineVersion)
-        .setHasUnreadEvents(engine.hasUnreadEvents(run))
+        .addAllUnreadEventNames(engine.listUnreadEventNames(run))
         .setClusterTime(taskClusterTime)
         .setRecoveryId(recoveryId)
         .setWorkerLossCount(suspectRunIds.contains(run.getRunId()) ? 10 : 0)
