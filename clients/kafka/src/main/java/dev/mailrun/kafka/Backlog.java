@@ -50,9 +50,6 @@ final class Backlog {
   private long sizeBytes;
   private volatile boolean revoked;
 
-  /** It is true from a reload until no record is evicted. */
-  private boolean isReloading;
-
   /** Appends {@code records}, which are all that need an answer before {@code nextPosition}. */
   synchronized void addRecords(List<PendingRecord> records, OffsetAndMetadata nextPosition) {
     for (PendingRecord record : records) {
@@ -78,11 +75,6 @@ final class Backlog {
       insertRecord(added, next);
     }
     changes.removed().forEach(this::removeRecord);
-  }
-
-  synchronized void applyReload(TargetRecords.Changes changes) {
-    isReloading = true;
-    applyChanges(changes);
   }
 
   /** Appends {@code record} if {@code next} is null. */
@@ -169,11 +161,9 @@ final class Backlog {
       return null;
     }
     refusedOffsets.compactRanges(position.offset(), first, getReadPosition().offset());
-    long markerOffset =
-        isReloading || hasUncommittedRefusal() ? findMarkerOffset() : Long.MAX_VALUE;
-    isReloading &= markerOffset != Long.MAX_VALUE;
+    long markerOffset = hasUncommittedRefusal() ? findMarkerOffset() : Long.MAX_VALUE;
     // Without this room, each reloaded record that is refused would need a commit of its own.
-    int reservedLength = isReloading ? maxLength / 2 : 0;
+    int reservedLength = maxLength / 8;
     List<Refusal> refusals =
         refusedOffsets.admitRefusals(position.offset(), markerOffset, maxLength, reservedLength);
     String resetNotice = String.join(". ", messagesByNotice.values());

@@ -379,7 +379,7 @@ final class Forwarder {
               List<PendingRecord> records = recordsByRunId.getOrDefault(runId, List.of());
               queues.getLast().all.restoreRecords(records, nextOffset, changes);
             });
-    source.backlog.applyReload(changes);
+    source.backlog.applyChanges(changes);
     queues.forEach(this::resumeQueue);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -123,6 +124,23 @@ class RefusedOffsetsTest {
 
     assertThat(backlog.getRecordCount()).isEqualTo(1);
     assertThat(commitBacklog().refusedOffsets()).isEqualTo("3,1+1999");
+  }
+
+  @Test
+  void refusalsBehindEvictedRecordsLeaveRoomForThoseBeforeThem() {
+    List<PendingRecord> waiting = LongStream.range(0, 50).mapToObj(this::readRecord).toList();
+    var range = new TargetRecords.EvictedRange(50, 60, 3, 10);
+    backlog.addRecords(List.of(waiting.getLast().createMarker(range)), new OffsetAndMetadata(60));
+    for (int offset = 60; offset < 4_000; offset += 2) {
+      refuseRecord(readRecord(offset), () -> {});
+    }
+    backlog.handleCommit(backlog.createCheckpoint(4_096));
+
+    waiting.forEach(pending -> refuseRecord(pending, () -> {}));
+
+    assertThat(backlog.createCheckpoint(4_096).refusals())
+        .map(RefusedOffsets.Refusal::pending)
+        .containsAll(waiting);
   }
 
   @Test
