@@ -76,6 +76,8 @@ class ForkTest {
     fork.forEach(SimulatedNode::start);
     simulation.scheduler.runFor(Duration.ofSeconds(1));
     runUntil(() -> fork.getFirst().getMember().getMap().getForkId() != 0);
+    // Every node stores the map in this time.
+    simulation.scheduler.runFor(Duration.ofSeconds(2));
     return fork.getFirst().getMember().getMap().getForkId();
   }
 

@@ -37,20 +37,20 @@ final class RestoredRandomValueTest {
         .doesNotContainAnyElementsOf(drawUuids("secret", 0, 0, 0));
   }
 
-  /** The records of the earlier iterations have no count, as those of a worker of 0.4.0. */
+  /** A task without a seed writes a record without a count, as a worker of 0.4.0 does. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void noUuidRepeatsIfTheSecretArrivesDuringTheRun(int earlierEventCount) {
-    assertThat(drawUuids("secret", earlierEventCount, 0, 0)).hasSize(DRAW_COUNT);
+  void noUuidRepeatsAfterARecordWithoutACount(int unseededEventNumber) {
+    assertThat(drawUuids("secret", unseededEventNumber, 0, 0)).hasSize(DRAW_COUNT);
   }
 
   private static Set<UUID> drawUuids(
-      String secret, int earlierEventCount, int failureCount, int maxCachedHandlers) {
+      String secret, int unseededEventNumber, int failureCount, int maxCachedHandlers) {
     Set<UUID> drawn = Collections.synchronizedSet(new LinkedHashSet<>());
     var attemptCount = new AtomicInteger();
     try (var harness = new WorkerHarness(true)) {
       harness.setLimits(16, 1 << 24, maxCachedHandlers);
-      setSecret(harness, earlierEventCount == 0 ? secret : "");
+      setSecret(harness, secret);
       harness.run(
           (context, unused) -> {
             drawn.add(context.randomUuid());
@@ -80,10 +80,8 @@ final class RestoredRandomValueTest {
         harness.advanceTime(Duration.ofHours(1));
       }
       for (int count = 1; count <= 4; count++) {
+        setSecret(harness, count == unseededEventNumber ? "" : secret);
         harness.send(AMOUNT, 1);
-        if (count == earlierEventCount) {
-          setSecret(harness, secret);
-        }
       }
     }
     return drawn;
