@@ -253,6 +253,7 @@ class VersionChoiceTest {
         task.hasEarlierBuilds() && !task.getEarlierBuilds().getChangeIdsList().contains(CHANGE_ID);
     int version = task.getChosenVersionsOrDefault(CHANGE_ID, needsVersion0 ? 0 : 1);
     var commit = CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
+    commit.setGeneration(task.getGeneration());
     var marker = commit.addEntriesBuilder().getMarkerBuilder();
     marker.setKind(MarkerKind.MARKER_KIND_VERSION).setName(CHANGE_ID).setValue(version);
     var result = worker.commit(createCommit(task, commit));
