@@ -28,15 +28,15 @@ final class CommandLimit {
 
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(50);
 
-  /** An overload begins once this many more periods had a standing queue than had none. */
+  /** An overload begins once the periods' {@link #weighCongestion} adds up to more than this. */
   private static final int BURST_PERIOD_COUNT = 20;
 
   private final int maxLimit;
   private final IntSupplier countBlockedRuns;
   private int blockedRunCount;
   private long periodStartNanos;
-  private int congestedPeriodCount;
-  private boolean isCongested;
+  private double congestedPeriodCount;
+  private int maxQueuedCount;
   private int answerCount;
   private int meanAnswerCount;
   private long transitCount;
@@ -70,7 +70,7 @@ final class CommandLimit {
 
   /** Records a command that arrives behind {@code queuedCount} others. */
   void recordArrival(int queuedCount) {
-    isCongested |= queuedCount >= getOverloadLimit() + transitCount;
+    maxQueuedCount = Math.max(maxQueuedCount, queuedCount);
   }
 
   void recordAnswer() {
@@ -80,14 +80,29 @@ final class CommandLimit {
   void recordTurn(long nowNanos) {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       congestedPeriodCount =
-          Math.clamp(congestedPeriodCount + (isCongested ? 1L : -1L), 0, 2 * BURST_PERIOD_COUNT);
+          Math.clamp(congestedPeriodCount + weighCongestion(), 0, 2 * BURST_PERIOD_COUNT);
       blockedRunCount = countBlockedRuns.getAsInt();
       meanAnswerCount += (answerCount - meanAnswerCount) / BURST_PERIOD_COUNT;
       transitCount =
           Math.max(answerCount, meanAnswerCount) * getPropagationNanos.getAsLong() / PERIOD_NANOS;
       periodStartNanos = nowNanos;
-      isCongested = false;
+      maxQueuedCount = 0;
       answerCount = 0;
     }
+  }
+
+  /**
+   * Returns -1 for a period without a standing queue, and otherwise the fraction of the room for
+   * bursts that the queue has filled. So the longer the queue, the sooner it counts as an overload.
+   */
+  private double weighCongestion() {
+    long standingCount = getOverloadLimit() + transitCount;
+    if (maxQueuedCount < standingCount) {
+      return -1;
+    }
+    int limit = getLimit();
+    return maxQueuedCount >= limit
+        ? 1
+        : (double) (maxQueuedCount - standingCount) / (limit - standingCount);
   }
 }

@@ -29,9 +29,26 @@ class CommandLimitTest {
   void standingQueueShrinksWithoutRefusals() {
     runTurns(5_000, 150, 150);
     runTurns(200, 150, 0);
-    runTurns(2_000, 150, 150);
+    runTurns(3_000, 150, 150);
 
     assertThat(queuedCount).isLessThanOrEqualTo(CommandLimit.MIN_LIMIT);
+  }
+
+  /** The queue exceeds {@code MIN_LIMIT} for 3 s. */
+  @Test
+  void burstThatASlowNodeWorksOffCausesNoRefusal() {
+    runTurns(1_000, 60, 35);
+    runTurns(5_000, 29, 35);
+
+    assertThat(refusalCount).isZero();
+    assertThat(queuedCount).isZero();
+  }
+
+  @Test
+  void fullQueueBecomesAnOverloadInASecond() {
+    runTurns(1_100, 10_000, 100);
+
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.MIN_LIMIT);
   }
 
   @Test
