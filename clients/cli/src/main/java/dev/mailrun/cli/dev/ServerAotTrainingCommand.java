@@ -7,6 +7,7 @@ import dev.mailrun.cli.common.CommandException;
 import dev.mailrun.cli.common.ExitCode;
 import dev.mailrun.cli.common.Parsers;
 import dev.mailrun.cli.process.ProcessLifetime;
+import dev.mailrun.sdk.ConnectionOptions;
 import dev.mailrun.server.security.CredentialsDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(hidden = true, description = "Train and write the AOT caches of nodes and workers.")
 public final class ServerAotTrainingCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(15);
   private static final Duration CACHE_CREATION_TIMEOUT = Duration.ofMinutes(5);
 
   /** The loads run side by side. A method gets a profile only if one of them makes it hot. */
@@ -75,12 +77,7 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
       ProcessLifetime.addShutdownHook(cluster::close);
       try {
         cluster.start();
-        try (ExecutorService executor = Executors.newCachedThreadPool()) {
-          LOADS.stream()
-              .map(load -> runAsync(() -> runBench(layout, credentials, load), executor))
-              .toList()
-              .forEach(CompletableFuture::join);
-        }
+        runLoads(layout, credentials);
         ChildProcess node = cluster.getNodes().getFirst();
         ChildProcess worker = cluster.getWorkers().getFirst();
         worker.requestStop();
@@ -92,6 +89,24 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
           child.kill();
         }
       }
+    }
+  }
+
+  private static void runLoads(ClusterLayout layout, CredentialsDirectory credentials)
+      throws IOException {
+    var connection =
+        new ConnectionOptions(
+            layout.getClientAddresses(),
+            Files.readString(credentials.getTokenFile("admin")).strip(),
+            credentials.getCaFile());
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<CompletableFuture<Void>> benchmarks =
+          LOADS.stream()
+              .map(load -> runAsync(() -> runBench(layout, credentials, load), executor))
+              .toList();
+      int runCount = FeatureTrainingLoad.runLoad(connection, LOAD_DURATION);
+      System.err.println(runCount + " runs of the feature load have completed");
+      benchmarks.forEach(CompletableFuture::join);
     }
   }
 
@@ -136,7 +151,7 @@ public final class ServerAotTrainingCommand implements Callable<Integer> {
                 "--ca-file=" + credentials.getCaFile(),
                 "--token-file=" + credentials.getTokenFile("admin"),
                 "--warmup=0s",
-                "--duration=15s"));
+                "--duration=" + LOAD_DURATION.toSeconds() + "s"));
     arguments.addAll(loadOptions);
     int exitCode =
         Parsers.configureParser(new CommandLine(BenchCommand.class))

@@ -1,0 +1,1 @@
+# Cold nodes under untrained traffic
