@@ -13,6 +13,7 @@ import dev.mailrun.protocol.Task;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestCommands;
 import dev.mailrun.server.partition.TestWorker;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TaskHistoryTest {
@@ -40,6 +41,20 @@ class TaskHistoryTest {
             Task::getFirstPosition,
             task -> task.getHistory(0).getBlock().hasLz4Content())
         .containsExactly(tuple("evicted", 0, true), tuple("cached", STEP_COUNT, false));
+  }
+
+  @Test
+  void taskNamesTheUnreadEvents() {
+    harness.submit(TestCommands.createStart("idle"));
+    harness.submit(TestCommands.createStart("busy"));
+    Command send = TestCommands.createSend("busy");
+    harness.submit(send);
+    harness.advanceMillis(50);
+
+    assertThat(new TestWorker(harness, "build", 10).takeTasksAfter(50))
+        .extracting(Task::getRunId, task -> List.copyOf(task.getUnreadEventNamesList()))
+        .containsExactlyInAnyOrder(
+            tuple("idle", List.of()), tuple("busy", List.of(send.getSend().getName())));
   }
 
   private Request.Builder createLongCommit(TestWorker worker, String runId) {

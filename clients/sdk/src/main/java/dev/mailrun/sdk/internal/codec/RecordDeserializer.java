@@ -21,7 +21,6 @@ import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a record as Jackson does, but faster. A plain loop's replay spends most of its time here
@@ -34,10 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordDeserializer extends BeanDeserializer {
   private static final long serialVersionUID = 1;
 
-  /** The argument for a component that the JSON lacks so far. */
-  private static final Object ABSENT = new Object();
-
-  /** Empty if the record uses a feature of Jackson that only the superclass implements. */
+  /** Empty if the record has over 64, or uses a feature that only the superclass implements. */
   private SettableBeanProperty[] components = {};
 
   private SerializedString[] names = {};
@@ -65,6 +61,7 @@ final class RecordDeserializer extends BeanDeserializer {
   public void resolve(DeserializationContext context) throws JsonMappingException {
     super.resolve(context);
     if (_propertyBasedCreator == null
+        || _beanProperties.size() > Long.SIZE
         || _propertyBasedCreator.properties().size() != _beanProperties.size()
         || _delegateDeserializer != null
         || _arrayDelegateDeserializer != null
@@ -111,7 +108,7 @@ final class RecordDeserializer extends BeanDeserializer {
       return super.deserialize(parser, context);
     }
     var arguments = new Object[components.length];
-    Arrays.fill(arguments, ABSENT);
+    long presenceMask = 0;
     DupDetector detector = object.getDupDetector();
     TokenBuffer unknownFields = null;
     int expectedIndex = 0;
@@ -121,7 +118,7 @@ final class RecordDeserializer extends BeanDeserializer {
       // A nested value derives its detector from this one.
       object.withDupDetector(detector);
       if (!parser.hasToken(JsonToken.FIELD_NAME)) {
-        Object record = createRecord(parser, context, arguments);
+        Object record = createRecord(parser, context, arguments, presenceMask);
         return unknownFields == null
             ? record
             : handleUnknownProperties(context, record, unknownFields);
@@ -132,13 +129,14 @@ final class RecordDeserializer extends BeanDeserializer {
       if (detector != null
           && (component == null
               ? detector.isDup(name)
-              : isPresent(arguments[component.getCreatorIndex()]))) {
+              : isPresent(presenceMask, component.getCreatorIndex()))) {
         throw new JsonParseException(parser, "Duplicate field '" + name + "'");
       }
       parser.nextToken();
       if (component != null) {
         arguments[component.getCreatorIndex()] =
             _deserializeWithErrorWrapping(parser, context, component);
+        presenceMask |= 1L << component.getCreatorIndex();
         expectedIndex = Math.min(component.getCreatorIndex() + 1, components.length - 1);
       } else if (isErrorIfUnknown(name, context)) {
         // A missing field is reported first.
@@ -157,31 +155,22 @@ final class RecordDeserializer extends BeanDeserializer {
         && !IgnorePropertiesUtil.shouldIgnore(name, _ignorableProps, _includableProps);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean isPresent(@Nullable Object argument) {
-    return argument != ABSENT;
+  private static boolean isPresent(long presenceMask, int index) {
+    return (presenceMask & (1L << index)) != 0;
   }
 
-  private static boolean isComplete(Object[] arguments) {
-    for (Object argument : arguments) {
-      if (!isPresent(argument)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private Object createRecord(JsonParser parser, DeserializationContext context, Object[] arguments)
+  private Object createRecord(
+      JsonParser parser, DeserializationContext context, Object[] arguments, long presenceMask)
       throws IOException {
     try {
       if (takesArgumentsUnchanged
-          && isComplete(arguments)
+          && Long.bitCount(presenceMask) == arguments.length
           && !context.isEnabled(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)) {
         return _valueInstantiator.createFromObjectWith(context, arguments);
       }
       PropertyValueBuffer buffer = _propertyBasedCreator.startBuilding(parser, context, null);
       for (int index = 0; index < arguments.length; index++) {
-        if (isPresent(arguments[index])) {
+        if (isPresent(presenceMask, index)) {
           buffer.assignParameter(components[index], arguments[index]);
         }
       }
