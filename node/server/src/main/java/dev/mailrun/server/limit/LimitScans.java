@@ -5,6 +5,7 @@ import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -23,7 +24,7 @@ public final class LimitScans {
   public static List<String> findQueueNames(
       KeyValueReader store, SlotRange slots, Set<String> known, int maxCount) {
     Set<String> names = new LinkedHashSet<>();
-    try (KeyValueReader.Cursor cursor = openCursor(store, slots)) {
+    try (KeyValueReader.Cursor cursor = openCursor(store, slots.endSlot())) {
       byte[] key = Slots.encodeKeyPrefix(slots.firstSlot());
       while (names.size() < maxCount && cursor.seek(key)) {
         DueIndex.Entry entry = DueIndex.decodeKey(cursor.getKey());
@@ -38,7 +39,7 @@ public final class LimitScans {
 
   /** Returns the first {@code maxCount} entries of a queue from {@code first} on. */
   static NavigableSet<QueuedRun> readOldest(
-      KeyValueReader store, SlotRange slots, String queueName, QueuedRun first, int maxCount) {
+      KeyValueReader store, int[] slots, String queueName, QueuedRun first, int maxCount) {
     var oldest = new TreeSet<QueuedRun>();
     visitEntries(
         store,
@@ -59,30 +60,42 @@ public final class LimitScans {
   }
 
   /** Run IDs are hashed to slots, which makes the first slots a random sample. */
-  static long estimateCount(KeyValueReader store, SlotRange slots, String queueName) {
+  static long estimateCount(KeyValueReader store, int[] slots, String queueName) {
     long[] count = {0};
-    for (int slot = slots.firstSlot(); slot < slots.endSlot(); ) {
-      int endSlot = Math.min(slots.endSlot(), slot + Math.ceilDiv(slots.size(), 64));
-      visitEntries(store, new SlotRange(slot, endSlot), queueName, 0, _ -> ++count[0] > 0);
-      slot = endSlot;
+    for (int index = 0; index < slots.length; ) {
+      int endIndex = Math.min(slots.length, index + Math.ceilDiv(slots.length, 64));
+      visitEntries(
+          store, Arrays.copyOfRange(slots, index, endIndex), queueName, 0, _ -> ++count[0] > 0);
+      index = endIndex;
       if (count[0] >= MAX_COUNTED_ENTRIES) {
-        return count[0] * slots.size() / (slot - slots.firstSlot());
+        return count[0] * slots.length / index;
       }
     }
     return count[0];
   }
 
-  /** Passes each slot's entries from {@code minTime} on to {@code visitor}, while that is true. */
+  /**
+   * Passes the entries from {@code minTime} on to {@code visitor}, in each of the ascending {@code
+   * slots} for as long as that is true.
+   */
   private static void visitEntries(
       KeyValueReader store,
-      SlotRange slots,
+      int[] slots,
       String queueName,
       long minTime,
       Predicate<DueIndex.Entry> visitor) {
-    try (KeyValueReader.Cursor cursor = openCursor(store, slots)) {
-      int slot = slots.firstSlot();
-      while (slot < slots.endSlot()
-          && cursor.seek(DueIndex.encodeSeekKey(slot, queueName, minTime))) {
+    if (slots.length == 0) {
+      return;
+    }
+    try (KeyValueReader.Cursor cursor = openCursor(store, slots[slots.length - 1] + 1)) {
+      int cursorSlot = 0;
+      for (int slot : slots) {
+        if (slot < cursorSlot) {
+          continue;
+        }
+        if (!cursor.seek(DueIndex.encodeSeekKey(slot, queueName, minTime))) {
+          return;
+        }
         DueIndex.Entry entry = DueIndex.decodeKey(cursor.getKey());
         while (entry.slot() == slot
             && entry.workflow().equals(queueName)
@@ -90,12 +103,12 @@ public final class LimitScans {
             && cursor.next()) {
           entry = DueIndex.decodeKey(cursor.getKey());
         }
-        slot = Math.max(slot + 1, entry.slot());
+        cursorSlot = entry.slot();
       }
     }
   }
 
-  private static KeyValueReader.Cursor openCursor(KeyValueReader store, SlotRange slots) {
-    return store.openCursor(Table.LIMITED, Slots.encodeKeyPrefix(slots.endSlot()));
+  private static KeyValueReader.Cursor openCursor(KeyValueReader store, int endSlot) {
+    return store.openCursor(Table.LIMITED, Slots.encodeKeyPrefix(endSlot));
   }
 }

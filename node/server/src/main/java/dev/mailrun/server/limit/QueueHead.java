@@ -3,9 +3,10 @@ package dev.mailrun.server.limit;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.store.Table;
-import dev.mailrun.protocol.SlotRange;
+import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.PartitionContext;
+import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,15 @@ public final class QueueHead {
   private final String queueName;
   private final Runnable onChange;
   private final TreeSet<QueuedRun> buffer = new TreeSet<>();
+
+  /** The slots that may have entries, from the partition's first. */
+  private final BitSet slots = new BitSet();
+
+  private final int firstSlot;
+
+  /** Whether {@link #slots} covers the entries from before this object. */
+  private boolean isDiscovered;
+
   private int capacity;
   private QueuedRun end;
 
@@ -40,12 +50,15 @@ public final class QueueHead {
     this.queueName = queueName;
     this.onChange = onChange;
     capacity = leadership.getContext().limits().queueCapacity();
+    firstSlot = leadership.getReplica().getSlots().firstSlot();
+    isDiscovered = !mayHaveEntries;
     end = mayHaveEntries ? QueuedRun.FIRST : QueuedRun.END;
     nextCountNanos = leadership.getContext().loop().getNanoTime();
   }
 
   /** Adds an entry that the index has now, or will have after the next checkpoint. */
   public void addRun(QueuedRun run) {
+    slots.set(Slots.computeSlot(run.runId()) - firstSlot);
     if (run.compareTo(end) < 0) {
       buffer.add(run);
       while (buffer.size() > capacity) {
@@ -85,18 +98,23 @@ public final class QueueHead {
       return;
     }
     PartitionContext context = leadership.getContext();
-    SlotRange slots = leadership.getReplica().getSlots();
-    if (buffer.size() <= capacity / 2) {
-      startScan(slots);
-    }
-    if (context.loop().getNanoTime() - nextCountNanos >= 0) {
+    if (isDiscovered && context.loop().getNanoTime() - nextCountNanos >= 0) {
       nextCountNanos = context.loop().getNanoTime() + COUNT_PERIOD_NANOS;
+      int[] usedSlots = listSlots();
       context.scanStore(
-          store -> LimitScans.estimateCount(store, slots, queueName), count -> storedCount = count);
+          store -> LimitScans.estimateCount(store, usedSlots, queueName),
+          count -> storedCount = count);
+    }
+    if (buffer.size() <= capacity / 2) {
+      startScan();
     }
   }
 
-  private void startScan(SlotRange slots) {
+  private int[] listSlots() {
+    return slots.stream().map(index -> firstSlot + index).toArray();
+  }
+
+  private void startScan() {
     QueuedRun first = end;
     scanStart = first;
     end = QueuedRun.END;
@@ -110,12 +128,25 @@ public final class QueueHead {
                 addRun(QueuedRun.of(run));
               }
             });
+    if (isDiscovered) {
+      readOldest(first);
+    } else {
+      leadership
+          .getDiscovery(Table.LIMITED)
+          .findFirstEntries(
+              queueName, entry -> slots.set(entry.slot() - firstSlot), () -> readOldest(first));
+    }
+  }
+
+  private void readOldest(QueuedRun first) {
+    isDiscovered = true;
+    int[] usedSlots = listSlots();
     // One entry more than fits marks the new end.
     int maxCount = capacity + 1;
     leadership
         .getContext()
         .scanStore(
-            store -> LimitScans.readOldest(store, slots, queueName, first, maxCount),
+            store -> LimitScans.readOldest(store, usedSlots, queueName, first, maxCount),
             runs -> {
               scanStart = null;
               if (runs.size() == maxCount && runs.last().compareTo(end) < 0) {

@@ -4,12 +4,9 @@ import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.store.KeyValueReader;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.wait.TimerIndex;
-import dev.mailrun.protocol.SlotRange;
-import dev.mailrun.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +31,6 @@ record DueIndexScan(
     }
   }
 
-  private static final List<SlotPosition> SLOT_STARTS =
-      IntStream.range(0, Slots.COUNT).mapToObj(slot -> new SlotPosition(slot, 0, null)).toList();
-
   static final class Result {
     final List<DueRun> runs = new ArrayList<>();
 
@@ -48,11 +42,6 @@ record DueIndexScan(
 
     /** The positions that remained when the scan had {@code maxRunCount} runs. */
     final List<SlotPosition> unread = new ArrayList<>();
-  }
-
-  /** Returns a view, because the queues of many workflows can wait for their scans at once. */
-  static List<SlotPosition> listSlotStarts(SlotRange slots) {
-    return SLOT_STARTS.subList(slots.firstSlot(), slots.endSlot());
   }
 
   Result execute(KeyValueReader store) {

@@ -32,12 +32,17 @@ public final class DueQueue {
   private final IntPredicate groupFilter;
   private final int capacity;
   private final FairBuffer buffer = new FairBuffer();
-  private final IndexCursor upcoming;
-  private final IndexCursor backlog = new IndexCursor(List.of(), 0);
+  private final IndexCursor upcoming = new IndexCursor(NEVER);
+  private final IndexCursor backlog = new IndexCursor(0);
   private final Scheduler.Flow flow;
   private long yieldCountSinceBacklogScan;
+  private boolean isDiscoveryDue = true;
+  private boolean isDiscovered;
 
-  /** Creates a queue that starts by scanning every slot, and serves the groups that pass a test. */
+  /**
+   * Creates a queue that starts by finding its stored entries, and serves the groups that pass a
+   * test.
+   */
   public DueQueue(
       Leadership leadership,
       Table table,
@@ -52,8 +57,6 @@ public final class DueQueue {
     this.groupFilter = groupFilter;
     flow = new Scheduler.Flow(workClass, flowGroup, () -> startRun.test(this));
     capacity = leadership.getContext().limits().queueCapacity();
-    upcoming =
-        new IndexCursor(DueIndexScan.listSlotStarts(leadership.getReplica().getSlots()), NEVER);
   }
 
   /** Adds an entry that the index has now, or will have after the next checkpoint. */
@@ -102,11 +105,14 @@ public final class DueQueue {
 
   /** Returns whether the queue has no entry, and needs no {@link #refill} until it gets one. */
   public boolean isIdle() {
-    return buffer.getSize() == 0 && upcoming.isIdle() && backlog.isIdle();
+    return isDiscovered && buffer.getSize() == 0 && upcoming.isIdle() && backlog.isIdle();
   }
 
   /** Starts scans, sets the alarm, and offers the flow if a run is due, once per turn. */
   public void refill(long now) {
+    if (isDiscoveryDue) {
+      discoverEntries();
+    }
     upcoming.markStoredUpTo(leadership.getStoredCheckpoint());
     backlog.markStoredUpTo(leadership.getStoredCheckpoint());
     boolean hasDueRun = hasDueRun(now);
@@ -140,6 +146,20 @@ public final class DueQueue {
     }
   }
 
+  private void discoverEntries() {
+    isDiscoveryDue = false;
+    leadership
+        .getDiscovery(table)
+        .findFirstEntries(
+            workflow,
+            entry ->
+                upcoming.addStoredPosition(new SlotPosition(entry.slot(), entry.dueTime(), null)),
+            () -> {
+              isDiscovered = true;
+              requestTurn();
+            });
+  }
+
   /** Returns whether {@code time} has been reached, and otherwise requests a turn at that time. */
   private boolean awaitTime(long time, long now) {
     if (time > now) {
@@ -151,7 +171,9 @@ public final class DueQueue {
   private void startScan(IndexCursor cursor, long minDueTime, long maxDueTime) {
     List<SlotPosition> starts = cursor.beginScan(maxDueTime);
     var scan = new DueIndexScan(table, workflow, starts, minDueTime, maxDueTime, capacity / 2);
-    leadership.getContext().scanStore(scan::execute, result -> endScan(cursor, scan, result));
+    leadership
+        .getContext()
+        .scanIndex(table, scan::execute, result -> endScan(cursor, scan, result));
   }
 
   private void endScan(IndexCursor cursor, DueIndexScan scan, DueIndexScan.Result result) {
@@ -168,7 +190,9 @@ public final class DueQueue {
   /** Yields every entry of the index again, after the next checkpoint. */
   public void rescanIndex() {
     SlotRange slots = leadership.getReplica().getSlots();
-    DueIndexScan.listSlotStarts(slots).forEach(start -> addPosition(upcoming, start.slot(), 0));
+    for (int slot = slots.firstSlot(); slot < slots.endSlot(); slot++) {
+      addPosition(upcoming, slot, 0);
+    }
     leadership.getReplica().requestCheckpoint();
   }
 

@@ -24,10 +24,9 @@ final class IndexCursor {
   private boolean scanInFlight;
 
   /** The rest of the current pass. It is read first, so that low slots cannot starve others. */
-  private List<SlotPosition> unread;
+  private List<SlotPosition> unread = List.of();
 
-  IndexCursor(List<SlotPosition> unread, long lastDueTime) {
-    this.unread = unread;
+  IndexCursor(long lastDueTime) {
     this.lastDueTime = lastDueTime;
   }
 

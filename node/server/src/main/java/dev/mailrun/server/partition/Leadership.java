@@ -13,7 +13,9 @@ import dev.mailrun.protocol.PermitBounds;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.replication.Replica;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ public final class Leadership {
   private final OutcomeLoader outcomeLoader;
   private final ArchiveExpiryService archiveExpiry = new ArchiveExpiryService(this);
   private final List<Service> services = new ArrayList<>();
+  private final Map<Table, IndexDiscovery> discoveries = new EnumMap<>(Table.class);
   private boolean active = true;
   private long startedCheckpoint;
   private long storedCheckpoint;
@@ -107,6 +110,10 @@ public final class Leadership {
 
   PartitionReader getReader() {
     return reader;
+  }
+
+  public IndexDiscovery getDiscovery(Table index) {
+    return discoveries.computeIfAbsent(index, _ -> new IndexDiscovery(this, index));
   }
 
   public Scheduler getScheduler() {

@@ -1,6 +1,7 @@
 package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.store.KeyValueReader;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.server.environment.NodeLimits;
@@ -50,6 +51,13 @@ public record PartitionContext(
    */
   public <T> void scanStore(Function<KeyValueReader, T> scan, Consumer<T> callback) {
     scanStore(scanExecutor, ReadBudget.Purpose.INDEX_SCAN, INDEX_SCAN_BYTES, scan, callback);
+  }
+
+  /** Does the same as {@link #scanStore} for a due index. Timers do not queue behind others. */
+  <T> void scanIndex(Table index, Function<KeyValueReader, T> scan, Consumer<T> callback) {
+    var purpose =
+        index == Table.TIMERS ? ReadBudget.Purpose.TIMER_SCAN : ReadBudget.Purpose.INDEX_SCAN;
+    scanStore(scanExecutor, purpose, INDEX_SCAN_BYTES, scan, callback);
   }
 
   /** Does the same as {@link #scanStore} for one page of a listing. */

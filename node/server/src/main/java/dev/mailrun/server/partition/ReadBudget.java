@@ -29,9 +29,10 @@ public final class ReadBudget {
     /** The events that a worker's commit receives in its answer. */
     OUTCOME(2),
     QUERY(2),
-    LISTING(2),
+    LISTING(1),
     DELIVERY(2),
-    INDEX_SCAN(1);
+    INDEX_SCAN(1),
+    TIMER_SCAN(1);
 
     private final int sixteenths;
 

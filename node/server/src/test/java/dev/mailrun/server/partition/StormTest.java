@@ -11,7 +11,6 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.Task;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,11 +58,7 @@ class StormTest {
     assertWorkflowOvertakesStorm("other", spreadMillis);
   }
 
-  /** The scans of timers share one queue with these. */
   @Test
-  @ExpectedToFail(
-      reason = "A new leader scans all slots for each hosted workflow and each limit",
-      messagePattern = "scans of the new leader")
   void workOfANewLeaderDoesNotGrowWithTheNumberOfWorkflows() {
     var hello = TestWorker.createHello("other");
     IntStream.range(0, 500).forEach(index -> hello.addWorkflows("workflow-" + index));
