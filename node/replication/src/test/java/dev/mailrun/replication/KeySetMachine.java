@@ -26,6 +26,7 @@ final class KeySetMachine implements StateMachine.Reloadable {
   final Replica replica;
   final NavigableMap<Long, ByteString> announced = new TreeMap<>();
   long leadingTerm;
+  int checkpointCount;
 
   private final TestCluster cluster;
   private final TestNode node;
@@ -152,6 +153,7 @@ final class KeySetMachine implements StateMachine.Reloadable {
     if (cluster.archivesCommands) {
       dirtyKeys.forEach(command -> archiveCommand(command, batch));
     }
+    checkpointCount++;
     drainedKeys = List.copyOf(dirtyKeys);
     dirtyKeys.clear();
     return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(digest).flip());

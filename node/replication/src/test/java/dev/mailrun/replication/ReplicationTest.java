@@ -22,6 +22,27 @@ class ReplicationTest {
   private final TestNode follower = cluster.getNode(3);
 
   @Test
+  void smallCheckpointsAreRarerAndFollowersStillWaitForThem() {
+    cluster.runFor(2_000);
+    int executedCount = follower.executedCount;
+
+    // The interval is 250 ms, and a checkpoint of 11 commands is no longer small.
+    assertThat(countCheckpointsIn10Seconds(200)).isBetween(12, 15);
+    assertThat(countCheckpointsIn10Seconds(10)).isBetween(35, 45);
+    assertThat(follower.executedCount).isEqualTo(executedCount);
+  }
+
+  private int countCheckpointsIn10Seconds(int commandIntervalMillis) {
+    KeySetMachine machine = leader.machines.get(GROUP_ID);
+    int initialCount = machine.checkpointCount;
+    for (int millis = 0; millis < 10_000; millis += commandIntervalMillis) {
+      cluster.propose();
+      cluster.runFor(commandIntervalMillis);
+    }
+    return machine.checkpointCount - initialCount;
+  }
+
+  @Test
   void electedReplicaWithABacklogHandsOverToOneWithout() {
     TestCluster cluster = TestCluster.createWithGroup(1, 3);
     TestNode lagging = cluster.getNode(2);

@@ -17,6 +17,16 @@ import java.util.List;
 public final class CheckpointWriter {
   private static final int MAX_SHARED_BYTES = 8 << 20;
 
+  /**
+   * A checkpoint costs each replica a sync, about as much as a hundred runs. One that is smaller
+   * than this part of a full one waits {@link #SMALL_CHECKPOINT_DELAY_INTERVALS} longer, since it
+   * leaves a new leader little to execute.
+   */
+  private static final int SMALL_CHECKPOINT_DIVISOR = 16;
+
+  /** It must stay well below the timeout of a follower's {@code CheckpointInbox}. */
+  private static final int SMALL_CHECKPOINT_DELAY_INTERVALS = 2;
+
   private final HostContext context;
   private final ReplicationSettings.Apply settings;
   private final int groupId;
@@ -49,9 +59,13 @@ public final class CheckpointWriter {
   }
 
   boolean isDue(long appliedIndex, long dirtyBytes, long nowNanos) {
+    long delayNanos =
+        dirtyBytes < settings.checkpointBytes() / SMALL_CHECKPOINT_DIVISOR
+            ? SMALL_CHECKPOINT_DELAY_INTERVALS * settings.checkpointInterval().toNanos()
+            : 0;
     return !writing
         && (requested
-            || (appliedIndex > index && nowNanos - dueNanos >= 0)
+            || (appliedIndex > index && nowNanos - dueNanos >= delayNanos)
             || dirtyBytes >= settings.checkpointBytes());
   }
 

@@ -141,6 +141,8 @@ class DiskVerificationTest {
   void confirmationOfRemountsChangesNoCopiedLostOrVerifyingDisk() {
     TestNode.Backup image = second.copyBlocks();
     cluster.write(5);
+    // Only its state file reveals the rollback of the second node, and that is synced each second.
+    cluster.runFor(1_200);
     cluster.nodes.forEach(TestNode::losePower);
     first.replaceVolume(first.copyFiles());
     second.replaceVolume(image);
