@@ -4,7 +4,7 @@ package dev.mailrun.storage;
  * The memory budget of a node's store, outside the Java heap. Its total is the index, the cache,
  * and up to twice {@code memtableBytes}.
  *
- * @param recordIndexBytes the limit of the index of the {@code RecordLogStore}
+ * @param recordIndexBytes the limit of the index of the {@code RecordLogStore} and of its cache
  * @param blockCacheBytes RocksDB's cache of data blocks, indexes and filters
  * @param memtableBytes the size at which RocksDB flushes buffered writes to files
  * @param maxOpenFiles the file descriptors that the store may use

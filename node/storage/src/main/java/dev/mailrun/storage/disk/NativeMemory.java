@@ -18,6 +18,8 @@ import java.nio.ByteOrder;
 public final class NativeMemory {
   private static final MethodHandle CALLOC =
       findFunction("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MALLOC =
+      findFunction("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
   private static final MethodHandle FREE =
       findFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
   private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -34,7 +36,23 @@ public final class NativeMemory {
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call calloc", e);
     }
-    if (address == 0 && sizeBytes > 0) {
+    return sizeBytes == 0 ? 0 : checkAllocation(address, sizeBytes);
+  }
+
+  /** Returns the address, which is not 0, of new memory with a copy of a range of {@code bytes}. */
+  public static long copyBytes(byte[] bytes, int offset, int length) {
+    long address;
+    try {
+      address = (long) MALLOC.invokeExact(Math.max(1L, length));
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call malloc", e);
+    }
+    createView(checkAllocation(address, length), length).put(bytes, offset, length);
+    return address;
+  }
+
+  private static long checkAllocation(long address, long sizeBytes) {
+    if (address == 0) {
       throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes outside the heap");
     }
     return address;
@@ -61,7 +79,7 @@ public final class NativeMemory {
         < 0;
   }
 
-  /** Frees a result of {@link #allocateZeroed}. */
+  /** Frees a result of {@link #allocateZeroed} or {@link #copyBytes}. */
   public static void freeMemory(long address) {
     try {
       FREE.invokeExact(address);

@@ -98,6 +98,10 @@ record RecordEntry(byte[] key, int segmentId, long location, long listingKey, lo
     return decodeStoredBytes(location);
   }
 
+  int getValueBytes() {
+    return getStoredBytes() - computeStoredBytes(key, 0);
+  }
+
   int getOrdinal() {
     return (int) (location >>> SIZE_BITS) & MAX_ORDINAL;
   }

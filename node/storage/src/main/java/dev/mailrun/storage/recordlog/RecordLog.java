@@ -30,6 +30,7 @@ final class RecordLog implements AutoCloseable {
   final RecordIndex index;
   final IndexKeyCodec keyCodec;
   final PageCachePolicy cachePolicy = new PageCachePolicy();
+  final RecordCache cache = new RecordCache();
   private final StateStore ordered;
   private final RecordLogSettings settings;
   private final Map<RecordStream, RecordAppender> appenders = new EnumMap<>(RecordStream.class);
@@ -105,10 +106,15 @@ final class RecordLog implements AutoCloseable {
       long listingKey,
       long dueKey) {
     if (previous != null) {
-      manifest.markObsolete(previous);
+      markObsolete(previous);
     }
     RecordEntry entry = requireNonNull(appenders.get(stream)).appendRecord(put, listingKey, dueKey);
     (put.table() == Table.RUNS ? addedRunEntries : addedItemEntries).add(entry);
+    if (stream == RecordStream.LED_RUNS
+        && cachePolicy.isCacheTooSmall()
+        && getSpareIndexBytes() >= settings.segmentBytes()) {
+      cache.addValue(entry, put);
+    }
   }
 
   void moveRecord(RecordEntry entry, byte[] value) {
@@ -118,7 +124,7 @@ final class RecordLog implements AutoCloseable {
   }
 
   void removeRecord(RecordEntry entry) {
-    manifest.markObsolete(entry);
+    markObsolete(entry);
     removedKeys.add(entry.key());
   }
 
@@ -130,6 +136,7 @@ final class RecordLog implements AutoCloseable {
         for (int shard : index.listUsedShards(slots)) {
           for (RecordEntry entry : index.listEntries(shard)) {
             manifest.markObsoleteInBitmap(entry);
+            cache.removeValue(entry);
             index.replaceEntry(entry.key(), null);
           }
         }
@@ -153,6 +160,7 @@ final class RecordLog implements AutoCloseable {
         publishChanges(null);
       }
     }
+    cache.trimTo(getSpareIndexBytes());
   }
 
   /**
@@ -177,6 +185,7 @@ final class RecordLog implements AutoCloseable {
               ordered.openSnapshot(),
               index.openSnapshot(),
               manifest.files,
+              cache,
               keyCodec,
               committedSegmentCount,
               snapshots::remove);
@@ -207,8 +216,19 @@ final class RecordLog implements AutoCloseable {
 
   @Override
   public void close() {
+    cache.trimTo(0);
     index.close();
     manifest.files.close();
+  }
+
+  private void markObsolete(RecordEntry entry) {
+    manifest.markObsolete(entry);
+    cache.removeValue(entry);
+  }
+
+  /** Returns the memory that the index may take and does not, which the cache borrows. */
+  private long getSpareIndexBytes() {
+    return settings.maxIndexBytes() - RecordLogSettings.estimateIndexBytes(index.getEntryBytes());
   }
 
   private void indexEntries(List<RecordEntry> entries) {

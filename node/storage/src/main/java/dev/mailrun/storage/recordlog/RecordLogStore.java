@@ -332,6 +332,10 @@ public class RecordLogStore implements StateStore {
       if (entry == null) {
         return null;
       }
+      byte[] copy = log.cache.findValue(entry);
+      if (copy != null) {
+        return copy;
+      }
       if (mayBlock) {
         return files.readValue(entry);
       }

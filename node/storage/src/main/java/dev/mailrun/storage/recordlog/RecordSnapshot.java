@@ -21,6 +21,7 @@ final class RecordSnapshot implements StateStore.Snapshot {
   private final StateStore.Snapshot ordered;
   private final RecordIndex.Snapshot index;
   private final SegmentFiles files;
+  private final RecordCache cache;
   private final IndexKeyCodec keyCodec;
   private final int endSegmentId;
   private final Consumer<RecordSnapshot> onClose;
@@ -29,12 +30,14 @@ final class RecordSnapshot implements StateStore.Snapshot {
       StateStore.Snapshot ordered,
       RecordIndex.Snapshot index,
       SegmentFiles files,
+      RecordCache cache,
       IndexKeyCodec keyCodec,
       int endSegmentId,
       Consumer<RecordSnapshot> onClose) {
     this.ordered = ordered;
     this.index = index;
     this.files = files;
+    this.cache = cache;
     this.keyCodec = keyCodec;
     this.endSegmentId = endSegmentId;
     this.onClose = onClose;
@@ -63,8 +66,8 @@ final class RecordSnapshot implements StateStore.Snapshot {
     for (long sizeBytes = 0; values.size() < keys.size() && sizeBytes < maxBytes; ) {
       byte[] key = keys.get(values.size());
       RecordEntry entry = findEntry(table, key);
-      byte[] value = entry == null ? get(table, key) : null;
-      if (entry != null) {
+      byte[] value = entry == null ? get(table, key) : cache.findValue(entry);
+      if (entry != null && value == null) {
         reader.addEntry(entry);
         indexesByLogKey.put(ByteBuffer.wrap(entry.key()), values.size());
         sizeBytes += entry.getStoredBytes();

@@ -412,6 +412,40 @@ class RecordLogStoreTest extends StateStoreContract {
     assertThat(countEvictions(store, Table.PAYLOADS, 400, false)).isPositive();
   }
 
+  @Test
+  void ledRunsAreReadFromSpareIndexMemoryOnceReadsMissThePageCache() {
+    StateStore store = openStore(createSettings(16 * SEGMENT_BYTES));
+    putRun(store, 0, 1);
+    for (int count = 0; count < PageCachePolicy.MIN_SAMPLE_COUNT; count++) {
+      store.getIfCached(Table.RUNS, encodeKey(0));
+    }
+    store.flush();
+
+    // All versions together exceed that memory, and the live ones do not.
+    for (int version = 2; version < 100; version++) {
+      for (int key = 0; key < 10; key++) {
+        putRun(store, key, version);
+      }
+      for (int key = 0; key < 10; key++) {
+        assertThat(store.getIfCached(Table.RUNS, encodeKey(key))).isEqualTo(encodeValue(version));
+      }
+    }
+    try (StateStore.Snapshot snapshot = store.openSnapshot()) {
+      putRun(store, 1, 100);
+      assertThat(
+              snapshot.getLeadingValues(Table.RUNS, List.of(encodeKey(0), encodeKey(1)), 1 << 20))
+          .containsExactly(encodeValue(99), encodeValue(99));
+      putRun(store, 1, 99);
+    }
+    IntStream.range(10, 400).forEach(key -> putRun(store, key, 1));
+
+    // Every other read of an evicted record misses.
+    assertThat(
+            IntStream.range(0, 10).mapToObj(key -> store.getIfCached(Table.RUNS, encodeKey(key))))
+        .containsOnly(StateStore.UNCACHED, encodeValue(99))
+        .contains(StateStore.UNCACHED);
+  }
+
   /** Writes several segments of new rows, and returns the evictions that follow. */
   private long countEvictions(StateStore store, Table table, int firstKey, boolean isFromLeader) {
     long evictionCount = disk.getEvictionCount();
