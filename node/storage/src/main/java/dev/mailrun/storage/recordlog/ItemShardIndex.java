@@ -90,8 +90,8 @@ final class ItemShardIndex extends ShardIndex {
     }
     int bit = getBit(entry.key());
     int earlierBytes = Integer.bitCount(mask & (bit - 1)) * ADDRESS_BYTES;
-    int valueOffset = appendCell(entry.key(), computeValueBytes(mask | bit));
-    ByteBuffer value = getBytes().position(valueOffset).putChar((char) (mask | bit));
+    ByteBuffer value =
+        appendCell(entry.key(), computeValueBytes(mask | bit)).putChar((char) (mask | bit));
     value.put(addresses, 0, earlierBytes).putInt(entry.segmentId()).putLong(entry.location());
     value.put(addresses, earlierBytes, addresses.length - earlierBytes);
   }

@@ -54,8 +54,8 @@ final class RunShardIndex extends ShardIndex {
 
   @Override
   void addEntry(RecordEntry entry) {
-    int valueOffset = appendCell(entry.key(), VALUE_BYTES);
-    entry.writeWithoutKey(getBytes(), valueOffset);
+    ByteBuffer value = appendCell(entry.key(), VALUE_BYTES);
+    entry.writeWithoutKey(value, value.position());
     countEntry(entry, 1);
   }
 

@@ -150,21 +150,22 @@ abstract sealed class ShardIndex permits RunShardIndex, ItemShardIndex {
     }
   }
 
-  /** Adds a cell for a {@code key} that has none, and returns the offset of its unwritten value. */
-  final int appendCell(byte[] key, int valueBytes) {
+  /** Adds a cell for a {@code key} that has none, and returns a view at its unwritten value. */
+  final ByteBuffer appendCell(byte[] key, int valueBytes) {
     int sizeBytes = computeCellBytes(key.length, valueBytes);
     if (endOffset + sizeBytes > capacityBytes) {
       rebuildTable(entryBytes + sizeBytes);
     }
     int valueOffset = endOffset + KEY_OFFSET + key.length;
-    getBytes()
-        .putInt(endOffset, computeHash(key, hashSeed))
-        .putShort(endOffset + LENGTH_OFFSET, (short) key.length)
-        .put(endOffset + KEY_OFFSET, key)
-        .put(valueOffset - 1, getLastCellByte(key));
+    ByteBuffer bytes =
+        getBytes()
+            .putInt(endOffset, computeHash(key, hashSeed))
+            .putShort(endOffset + LENGTH_OFFSET, (short) key.length)
+            .put(endOffset + KEY_OFFSET, key)
+            .put(valueOffset - 1, getLastCellByte(key));
     endOffset += sizeBytes;
     entryBytes += sizeBytes;
-    return valueOffset;
+    return bytes.position(valueOffset);
   }
 
   final void removeCell(ByteBuffer bytes, int offset) {
