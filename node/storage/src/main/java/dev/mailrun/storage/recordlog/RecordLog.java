@@ -111,7 +111,7 @@ final class RecordLog implements AutoCloseable {
     RecordEntry entry = requireNonNull(appenders.get(stream)).appendRecord(put, listingKey, dueKey);
     (put.table() == Table.RUNS ? addedRunEntries : addedItemEntries).add(entry);
     if (stream == RecordStream.LED_RUNS
-        && cachePolicy.isCacheTooSmall()
+        && cachePolicy.keepsCopies()
         && getSpareIndexBytes() >= settings.segmentBytes()) {
       cache.addValue(entry, put);
     }

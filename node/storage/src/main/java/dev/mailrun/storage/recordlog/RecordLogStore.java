@@ -334,6 +334,7 @@ public class RecordLogStore implements StateStore {
       }
       byte[] copy = log.cache.findValue(entry);
       if (copy != null) {
+        log.cachePolicy.countCopyRead();
         return copy;
       }
       if (mayBlock) {

@@ -430,6 +430,15 @@ class RecordLogStoreTest extends StateStoreContract {
         assertThat(store.getIfCached(Table.RUNS, encodeKey(key))).isEqualTo(encodeValue(version));
       }
     }
+    for (int count = 0; count < PageCachePolicy.MIN_SAMPLE_COUNT; count++) {
+      store.getIfCached(Table.RUNS, encodeKey(0));
+    }
+    store.flush();
+    assertThat(store.isPageCacheTooSmall()).isFalse();
+    putRun(store, 0, 99);
+    for (int count = 0; count < 2; count++) {
+      assertThat(store.getIfCached(Table.RUNS, encodeKey(0))).isEqualTo(encodeValue(99));
+    }
     try (StateStore.Snapshot snapshot = store.openSnapshot()) {
       putRun(store, 1, 100);
       assertThat(
