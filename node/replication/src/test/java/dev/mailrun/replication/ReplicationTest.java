@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.replication.log.Records;
+import dev.mailrun.replication.proto.GroupMessage;
+import dev.mailrun.replication.proto.PeerBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +43,42 @@ class ReplicationTest {
       cluster.runFor(commandIntervalMillis);
     }
     return machine.checkpointCount - initialCount;
+  }
+
+  @Test
+  void lingeringFollowersAnswerHeartbeatsTogetherWithEntries() {
+    cluster.nodes.forEach(node -> node.setLingerMillis(32));
+    cluster.write(100);
+    List<PeerBatch> replies = new ArrayList<>();
+    cluster.messageFilter =
+        message -> {
+          PeerBatch batch = Records.parse(PeerBatch.parser(), message);
+          if (batch.getMessagesList().stream().anyMatch(GroupMessage::hasHeartbeatReply)) {
+            replies.add(batch);
+          }
+          return message;
+        };
+
+    cluster.write(200);
+
+    assertThat(replies)
+        .hasSizeGreaterThan(15)
+        .allMatch(
+            batch ->
+                batch.getMessagesList().stream()
+                    .anyMatch(m -> m.hasAppendAccepted() || m.hasAppendLogged()));
+  }
+
+  @Test
+  void lingeringFollowersConfirmAReadAtOnce() {
+    cluster.write(1);
+    cluster.nodes.subList(1, 3).forEach(node -> node.setLingerMillis(32));
+    cluster.runFor(1_050);
+
+    leader.machines.get(GROUP_ID).verifyRead(cluster.acknowledged.getFirst());
+    cluster.runFor(6);
+
+    assertThat(cluster.confirmedReadCount).isOne();
   }
 
   @Test

@@ -43,6 +43,7 @@ public final class TestNode {
   public String dataDirectoryName = "data";
 
   TestProcess process;
+  private TurnScheduler turns;
   ArchiveStore archive;
   public ReplicaHost host;
   public Throwable fatalError;
@@ -61,13 +62,17 @@ public final class TestNode {
     this.id = id;
   }
 
+  void setLingerMillis(long millis) {
+    turns.setLingerNanos(millis * 1_000_000);
+  }
+
   boolean isUp() {
     return host != null;
   }
 
   public void start() {
     process = new TestProcess(cluster, id);
-    TurnScheduler turns = new TurnScheduler(process);
+    turns = new TurnScheduler(process);
     turns.setLingerNanos(1_000_000);
     Executor background = process.createExecutor(() -> 5_000);
     HostExecutors executors =

@@ -45,7 +45,7 @@ final class CpuLoadMeter {
   }
 
   /** A loop that waits for its jobs uses no CPU, but can take no other work either. */
-  private long readLoopNanos() {
+  long readLoopNanos() {
     return threads.getCurrentThreadCpuTime() + loop.getJobWaitNanos();
   }
 

@@ -3,54 +3,62 @@ package dev.mailrun.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.cluster.time.ClusterClock;
+import dev.mailrun.server.rpc.ClientArrivals;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Spaces turns by the load. A turn costs packets, wake-ups and an fsync on each replica however
- * little it carries, so a busy node waits to share that cost and a quiet one does not.
+ * little it carries, so a node that is short of CPU waits to share that cost, and an idle one does
+ * not. See journal/light-load.md.
  *
- * <p>Only clients' commands lengthen the linger. The commits and deliveries that follow from one of
- * them form a chain, each of whose links lingers again.
- *
- * <p>The linger is that of full load, divided by a power of two, and its periods count from the
- * epoch of cluster time. All leaders therefore propose at the same instants, and their entries
- * share a follower's fsyncs. Forwarded requests and clock rounds leave three eighths of a period
- * earlier, so that they and their answers reach a leader just before it proposes.
+ * <p>The linger is the maximum divided by a power of two, and its periods count from the epoch of
+ * cluster time. All leaders therefore propose at the same instants, and their entries share a
+ * follower's fsyncs. Forwarded requests leave three eighths of a period earlier, so that they reach
+ * a leader just before it proposes.
  */
 final class LingerPolicy {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final long MILLISECOND_NANOS = MILLISECONDS.toNanos(1);
 
-  /** The rate for the maximum linger. Each halving of the rate halves the linger. */
-  private static final long FULL_CLIENT_COMMANDS_PER_SECOND = 1_000;
+  /** At full utilization, a turn is worth this many seconds of delay, summed over its commands. */
+  private static final double TURN_COST_SECONDS = 7;
 
-  /** A linger at lower rates would mainly slow the callers that wait for each answer. */
-  private static final int MAX_HALVINGS = 1;
+  /** A shorter linger than the maximum divided by this is 0. */
+  private static final int MAX_LINGER_DIVISOR = 16;
 
-  /** From this rate, half a linger collects enough commands to share the cost of a turn. */
-  private static final long HEAVY_COMMANDS_PER_SECOND = 28_000;
+  /** The linger grows if at least one client command in this many is late, and else shrinks. */
+  private static final int COMMANDS_PER_LATE_COMMAND = 8;
 
-  /**
-   * Packets and completions within this fraction of the linger share a wake-up and a partial turn.
-   */
-  private static final int POLLS_PER_LINGER = 8;
+  /** Packets and completions within this time share a wake-up and a partial turn. */
+  private static final long MAX_POLL_INTERVAL_NANOS = MILLISECOND_NANOS;
+
+  private static final int MIN_POLLS_PER_LINGER = 8;
 
   /** The awaited turns in a window that suspend the poll interval. Each passes four polls. */
   private static final int MIN_AWAITED_TURNS = 4;
+
+  /**
+   * What the node measures.
+   *
+   * @param commandCount the applied commands of all kinds
+   * @param utilization the used fraction of the CPU, from 0 to 1, since its previous call
+   */
+  record Load(LongSupplier commandCount, ClientArrivals arrivals, DoubleSupplier utilization) {}
+
+  private record Counts(
+      long nanos, long commands, long clientCommands, long lateCommands, long awaitedTurns) {}
 
   private final EventLoop loop;
   private final TurnScheduler turns;
   private final TurnScheduler forwardingTurns;
   private final ClusterClock clock;
-  private final LongSupplier commandCount;
-  private final LongSupplier clientCommandCount;
+  private final Load load;
   private final long maxLingerNanos;
-  private long windowStartNanos;
-  private long windowStartCount;
-  private long windowStartClientCount;
+  private Counts windowStart;
   private long epochNanos;
 
   LingerPolicy(
@@ -58,48 +66,80 @@ final class LingerPolicy {
       TurnScheduler turns,
       TurnScheduler forwardingTurns,
       ClusterClock clock,
-      LongSupplier commandCount,
-      LongSupplier clientCommandCount,
+      Load load,
       Duration maxLinger) {
     this.loop = loop;
     this.turns = turns;
     this.forwardingTurns = forwardingTurns;
     this.clock = clock;
-    this.commandCount = commandCount;
-    this.clientCommandCount = clientCommandCount;
+    this.load = load;
     this.maxLingerNanos = maxLinger.toNanos();
-    this.windowStartNanos = loop.getNanoTime();
+    this.windowStart = readCounts();
+  }
+
+  private Counts readCounts() {
+    return new Counts(
+        loop.getNanoTime(),
+        load.commandCount.getAsLong(),
+        load.arrivals.getCommandCount(),
+        load.arrivals.getLateCommandCount(),
+        turns.getAwaitedTurnCount());
   }
 
   void update() {
-    long elapsedNanos = loop.getNanoTime() - windowStartNanos;
-    if (elapsedNanos < WINDOW_NANOS) {
+    if (loop.getNanoTime() - windowStart.nanos < WINDOW_NANOS) {
       return;
     }
-    long count = commandCount.getAsLong() - windowStartCount;
-    windowStartNanos += elapsedNanos;
-    windowStartCount += count;
-    long clientCount = clientCommandCount.getAsLong() - windowStartClientCount;
-    windowStartClientCount += clientCount;
-    double seconds = (double) elapsedNanos / 1e9;
-    boolean hasBusyRun = turns.pollAwaitedTurnCount() >= MIN_AWAITED_TURNS;
-    long lingerNanos = computeLingerNanos((double) count / seconds, (double) clientCount / seconds);
+    Counts end = readCounts();
+    var window =
+        new Counts(
+            end.nanos - windowStart.nanos,
+            end.commands - windowStart.commands,
+            end.clientCommands - windowStart.clientCommands,
+            end.lateCommands - windowStart.lateCommands,
+            end.awaitedTurns - windowStart.awaitedTurns);
+    windowStart = end;
+    boolean hasBusyRun = window.awaitedTurns >= MIN_AWAITED_TURNS;
+    long lingerNanos = roundDown(computeLingerNanos(window));
     turns.setLingerNanos(lingerNanos);
     forwardingTurns.setLingerNanos(lingerNanos);
-    loop.setPollIntervalNanos(hasBusyRun ? 0 : lingerNanos / POLLS_PER_LINGER);
+    loop.setPollIntervalNanos(
+        hasBusyRun ? 0 : Math.min(lingerNanos / MIN_POLLS_PER_LINGER, MAX_POLL_INTERVAL_NANOS));
     if (lingerNanos > 0) {
       alignToClusterTime();
       forwardingTurns.alignPeriods(epochNanos - lingerNanos * 3 / 8);
     }
   }
 
-  private long computeLingerNanos(double commandsPerSecond, double clientCommandsPerSecond) {
-    if (commandsPerSecond >= HEAVY_COMMANDS_PER_SECOND) {
-      return maxLingerNanos / 2;
+  /** A linger whose second half collects no commands only delays callers that wait for answers. */
+  private double computeLingerNanos(Counts window) {
+    long lingerNanos = turns.getLingerNanos();
+    if (COMMANDS_PER_LATE_COMMAND * window.lateCommands <= window.clientCommands) {
+      return lingerNanos / 2.0;
     }
-    for (int halvingCount = 0; halvingCount <= MAX_HALVINGS; halvingCount++) {
-      if (clientCommandsPerSecond >= (double) (FULL_CLIENT_COMMANDS_PER_SECOND >> halvingCount)) {
-        return maxLingerNanos >> halvingCount;
+    double limitNanos = Math.max(2.0 * lingerNanos, (double) maxLingerNanos / MAX_LINGER_DIVISOR);
+    return Math.min(limitNanos, computeOptimalNanos(window));
+  }
+
+  /**
+   * Returns the linger that minimizes the cost of the turns plus the delay of the commands, which
+   * is {@code cost / linger + rate * linger / 2} in each second. The cost of a turn grows with the
+   * square of the utilization. The commits and deliveries that follow from a client's command form
+   * a chain whose links each linger, so the result is divided among them.
+   */
+  private double computeOptimalNanos(Counts window) {
+    double commandCount = Math.max(window.commands, window.clientCommands);
+    double commandsPerSecond = commandCount * 1e9 / window.nanos;
+    double chainLength = commandCount / window.clientCommands;
+    double seconds = Math.sqrt(2 * TURN_COST_SECONDS / commandsPerSecond);
+    return 1e9 * seconds * load.utilization.getAsDouble() / chainLength;
+  }
+
+  private long roundDown(double lingerNanos) {
+    for (int divisor = 1; divisor <= MAX_LINGER_DIVISOR; divisor *= 2) {
+      long candidateNanos = maxLingerNanos / divisor;
+      if (candidateNanos <= lingerNanos) {
+        return candidateNanos;
       }
     }
     return 0;

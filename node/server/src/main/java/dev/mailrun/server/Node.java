@@ -60,6 +60,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -95,6 +96,7 @@ public final class Node {
   private long freeDiskBytes;
   private boolean warmingUp;
   private IntSupplier cpuLoadMeter = () -> 0;
+  private DoubleSupplier utilizationMeter = () -> 0.5;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
     this.config = config;
@@ -201,8 +203,8 @@ public final class Node {
             turns,
             forwardingTurns,
             member.getClock(),
-            partitions::getCommandCount,
-            requestHandler::getClientCommandCount,
+            new LingerPolicy.Load(
+                partitions::getCommandCount, requestHandler.getClientArrivals(), utilizationMeter),
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
     new IndexGauges(partitions, dispatcher::hasNoWorker).start();
@@ -333,6 +335,11 @@ public final class Node {
     partitions.setLoopMeter(meter::readLoopBusyNanos);
   }
 
+  /** Sets, before {@link #start}, the utilization that the linger follows. It is otherwise 0.5. */
+  public void setUtilizationMeter(DoubleSupplier utilizationMeter) {
+    this.utilizationMeter = utilizationMeter;
+  }
+
   public ClusterMember getClusterMember() {
     return member;
   }
@@ -371,7 +378,7 @@ public final class Node {
         environment.loop(),
         turns,
         new NodeTime(environment.loop(), turns, environment.clocks().monotonicNanos()),
-        new DeadlineConfirmer(environment.loop(), forwardingTurns),
+        new DeadlineConfirmer(environment.loop(), turns),
         environment.storage().store(),
         environment.storage().prefetcher(),
         environment.storage().scanner(),

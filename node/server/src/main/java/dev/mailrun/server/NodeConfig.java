@@ -44,10 +44,10 @@ public record NodeConfig(
    *
    * @param runCacheBytes the heap for run records that are not in use
    * @param minFreeDiskBytes the free space below which starts and sends are refused
-   * @param maxLinger the time between turns under full load
+   * @param maxLinger the longest time between turns that have work
    */
   public record Resources(long runCacheBytes, long minFreeDiskBytes, Duration maxLinger) {
     public static final Resources DEFAULT =
-        new Resources(2L << 20, 768L << 20, Duration.ofMillis(8));
+        new Resources(2L << 20, 768L << 20, Duration.ofMillis(32));
   }
 }

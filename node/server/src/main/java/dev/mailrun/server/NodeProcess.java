@@ -203,7 +203,10 @@ public final class NodeProcess implements AutoCloseable {
     Executor backupExecutor =
         startBackgroundExecutor(
             BACKUP_THREAD, backupStore == null ? 1 : BackupEnvironment.THREAD_COUNT);
-    newNode.setCpuLoadMeter(new CpuLoadMeter(loop));
+    var cpuLoadMeter = new CpuLoadMeter(loop);
+    newNode.setCpuLoadMeter(cpuLoadMeter);
+    newNode.setUtilizationMeter(
+        new UtilizationMeter(cpuLoadMeter::readLoopNanos, Path.of("/proc"))::pollUtilization);
     newNode.setWarmingUp(settings.warmUp().isPositive());
     newNode.start(
         () -> {

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 /** A clock with the supplied intervals, and no uptimes. */
 public final class StubClusterClock implements ClusterClock {
   /** A call of {@link #requestUpperBound}. */
-  public record UpperBoundRequest(int nodeId, long round) {}
+  public record UpperBoundRequest(int nodeId, long round, long maxReplyDelayNanos) {}
 
   public final List<UpperBoundRequest> requests = new ArrayList<>();
   public long epoch;
@@ -31,8 +31,8 @@ public final class StubClusterClock implements ClusterClock {
   }
 
   @Override
-  public void requestUpperBound(int nodeId, long round) {
-    requests.add(new UpperBoundRequest(nodeId, round));
+  public void requestUpperBound(int nodeId, long round, long maxReplyDelayNanos) {
+    requests.add(new UpperBoundRequest(nodeId, round, maxReplyDelayNanos));
   }
 
   @Override

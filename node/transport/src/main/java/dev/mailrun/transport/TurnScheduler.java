@@ -42,7 +42,7 @@ public final class TurnScheduler {
   private boolean turnDue;
   private boolean runQueued;
   private boolean turnAwaited;
-  private int awaitedTurnCount;
+  private long awaitedTurnCount;
 
   public TurnScheduler(EventLoop loop) {
     this.loop = loop;
@@ -56,6 +56,15 @@ public final class TurnScheduler {
 
   public void setLingerNanos(long lingerNanos) {
     this.lingerNanos = lingerNanos;
+  }
+
+  public long getLingerNanos() {
+    return lingerNanos;
+  }
+
+  /** Returns whether at least half of the linger has passed since the last full turn began. */
+  public boolean hasHalfOfLingerPassed() {
+    return loop.getNanoTime() - lastTurnNanos >= lingerNanos / 2;
   }
 
   /** Counts linger periods from {@code originNanos}, instead of from the previous turn. */
@@ -113,11 +122,9 @@ public final class TurnScheduler {
     awaitedTurnCount++;
   }
 
-  /** Returns the number of awaited turns since the previous call. */
-  public int pollAwaitedTurnCount() {
-    int count = awaitedTurnCount;
-    awaitedTurnCount = 0;
-    return count;
+  /** Returns the number of all awaited turns so far. */
+  public long getAwaitedTurnCount() {
+    return awaitedTurnCount;
   }
 
   private long getPeriodEndNanos() {

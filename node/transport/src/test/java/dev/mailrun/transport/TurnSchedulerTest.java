@@ -54,8 +54,7 @@ class TurnSchedulerTest {
     assertThat(listTimes(Phase.REPLICATE)).containsExactly(10L, 100L);
     assertThat(listTimes(Phase.PROPOSE)).containsExactly(100L);
     assertThat(turns.isTurnAwaited()).isFalse();
-    assertThat(turns.pollAwaitedTurnCount()).isOne();
-    assertThat(turns.pollAwaitedTurnCount()).isZero();
+    assertThat(turns.getAwaitedTurnCount()).isOne();
   }
 
   @Test

@@ -50,6 +50,8 @@ final class RegionScenarios {
   private RegionScenarios(Simulation simulation) {
     this.simulation = simulation;
     cluster = simulation.cluster;
+    // The latency limits follow from the distances, and include no linger.
+    cluster.getNodes().forEach(SimulatedNode::reserveSpareCpu);
     operator = new Operator(simulation.scheduler, cluster, simulation.random.split());
     clientsByRegion = IntStream.range(0, REGION_NAMES.size()).mapToObj(cluster::addClient).toList();
     leaderOrder = simulation.random.nextBoolean() ? List.of(0, 1, 2) : List.of(1, 0, 2);

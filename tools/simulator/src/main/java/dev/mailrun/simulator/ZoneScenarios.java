@@ -48,10 +48,11 @@ final class ZoneScenarios {
   private static final int LOAD_RUN_COUNT = 50;
   private static final int PAYLOAD_BYTES = 256;
 
-  /** The admission limit of {@link #returnBesideOverload}, which one interval's flood exceeds. */
+  /** The admission limit of {@link #returnBesideOverload}. Its reserve has the same size. */
   private static final int COMMAND_LIMIT = 32;
 
-  private static final int FLOOD_SEND_COUNT = 2 * COMMAND_LIMIT;
+  /** Even a node that answers at once refuses more of this than the client's retries absorb. */
+  private static final int FLOOD_SEND_COUNT = 3 * COMMAND_LIMIT;
 
   private static final Duration SATURATION_DURATION = Duration.ofSeconds(20);
   private static final Duration RUN_LOAD_DURATION = Duration.ofMillis(4);

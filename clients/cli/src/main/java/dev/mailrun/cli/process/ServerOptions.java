@@ -142,7 +142,7 @@ final class ServerOptions {
   @Option(
       names = "--max-linger",
       paramLabel = "DURATION",
-      description = "How long work is collected into one batch under full load.")
+      description = "The longest time for which a busy node collects work into one batch.")
   private Duration maxLinger = NodeConfig.Resources.DEFAULT.maxLinger();
 
   @Option(

@@ -197,8 +197,10 @@ public final class ClusterMember {
       }
 
       @Override
-      public void requestUpperBound(int nodeId, long round) {
-        Objects.requireNonNull(joined).getClock().requestUpperBound(nodeId, round);
+      public void requestUpperBound(int nodeId, long round, long maxReplyDelayNanos) {
+        Objects.requireNonNull(joined)
+            .getClock()
+            .requestUpperBound(nodeId, round, maxReplyDelayNanos);
       }
 
       @Override

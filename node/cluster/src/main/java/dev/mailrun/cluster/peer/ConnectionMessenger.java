@@ -110,6 +110,14 @@ public final class ConnectionMessenger implements PeerMessenger {
   }
 
   @Override
+  public void sendWithin(int nodeId, PeerChannel channel, MessageLite message, long maxDelayNanos) {
+    Peer peer = enqueue(nodeId, channel, message);
+    if (peer != null) {
+      peer.flushWithin(maxDelayNanos);
+    }
+  }
+
+  @Override
   public boolean isWritable(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer == null || peer.isWritable();

@@ -12,6 +12,7 @@ import dev.mailrun.cluster.wire.PeerFrame;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.transport.Connection;
 import dev.mailrun.transport.ConnectionHandler;
+import dev.mailrun.transport.DeadlineTimer;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.peer.PeerChannel;
 import java.util.ArrayDeque;
@@ -69,6 +70,7 @@ final class Peer {
   private final int nodeId;
   private final Host host;
   private final EventLoop loop;
+  private final DeadlineTimer flushTimer;
   private final Queue<OutgoingFrame.Message> queue = new ArrayDeque<>();
   private long queuedBytes;
   private boolean flushScheduled;
@@ -87,6 +89,7 @@ final class Peer {
     this.nodeId = nodeId;
     this.host = host;
     this.loop = loop;
+    this.flushTimer = new DeadlineTimer(loop, this::flush);
     this.roundTripNanos = new RecentMinimum(loop.getNanoTime());
     this.nextConnectNanos = loop.getNanoTime();
   }
@@ -142,7 +145,16 @@ final class Peer {
     flush();
   }
 
+  void flushWithin(long maxDelayNanos) {
+    if (maxDelayNanos > 0) {
+      flushTimer.runWithin(maxDelayNanos);
+    } else {
+      flush();
+    }
+  }
+
   void flush() {
+    flushTimer.cancel();
     while (!queue.isEmpty() && link != null && link.established && link.isWritable()) {
       link.sendFrame(takeFrame());
     }

@@ -35,8 +35,11 @@ public interface ClusterClock {
   /**
    * Asks {@code nodeId} for its upper bound of true time. The answer, which may never arrive, is
    * reported to the listener with {@code round}, a positive number that does not decrease.
+   *
+   * @param maxReplyDelayNanos if positive, the request leaves in the next SEND phase, and its
+   *     answer may wait this long for another message to this node
    */
-  void requestUpperBound(int nodeId, long round);
+  void requestUpperBound(int nodeId, long round, long maxReplyDelayNanos);
 
   void setUpperBoundListener(UpperBoundListener listener);
 

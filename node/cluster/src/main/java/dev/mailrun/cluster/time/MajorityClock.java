@@ -168,10 +168,18 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   @Override
-  public void requestUpperBound(int nodeId, long round) {
+  public void requestUpperBound(int nodeId, long round, long maxReplyDelayNanos) {
     lastRound = round;
-    messenger.sendNow(
-        nodeId, PeerChannel.CLOCK, createRequest().setSession(firstSession - round).build());
+    ClockMessage request =
+        createRequest()
+            .setSession(firstSession - round)
+            .setMaxReplyDelayNanos(maxReplyDelayNanos)
+            .build();
+    if (maxReplyDelayNanos > 0) {
+      messenger.send(nodeId, PeerChannel.CLOCK, request);
+    } else {
+      messenger.sendNow(nodeId, PeerChannel.CLOCK, request);
+    }
   }
 
   @Override
@@ -435,7 +443,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       long now = reply.getSenderTimeNanos();
       reply.setAgreement(agreement.toMessage(now, now));
     }
-    messenger.sendNow(nodeId, PeerChannel.CLOCK, reply.build());
+    messenger.sendWithin(nodeId, PeerChannel.CLOCK, reply.build(), request.getMaxReplyDelayNanos());
   }
 
   private void onUpperBound(int nodeId, long round, ClockMessage reply, long now) {

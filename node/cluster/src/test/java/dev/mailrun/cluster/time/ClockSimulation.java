@@ -257,7 +257,7 @@ final class ClockSimulation {
       List<Long> upperBounds = new ArrayList<>();
       List<Integer> answeringIds = new ArrayList<>();
       clock.setUpperBoundListener((nodeId, _) -> answeringIds.add(nodeId));
-      clock.requestUpperBound(peerId, 1);
+      clock.requestUpperBound(peerId, 1, 0);
       for (int stepCount = 0; stepCount < 1_000; stepCount++) {
         advance(Duration.ofNanos(100_000));
         Interval interval = answeringIds.isEmpty() ? null : clock.getInterval();

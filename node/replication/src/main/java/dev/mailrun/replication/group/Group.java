@@ -84,6 +84,7 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
   private int reportedLeaderId;
   private int lastKnownLeaderId;
   private long leaderCommitIndex;
+  private long lastRepliedReadId;
   private long silentTicks;
 
   /** The last index that the store covers, and the last one that it covers durably. */
@@ -533,8 +534,19 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
       wire.getHeartbeatReplyBuilder()
           .setAppliedIndex(applier == null ? fastForwardIndex : applier.getAppliedIndex())
           .setUnelectable(!isElectable());
+      if (!confirmsNewRead(wire.getHeartbeatReply().getReadId())) {
+        context.peers.sendDeferred(nodeId, wire.build());
+        return;
+      }
     }
     context.peers.send(nodeId, wire.build());
+  }
+
+  /** Records the {@code readId} of a heartbeat reply, and returns whether the last one differed. */
+  private boolean confirmsNewRead(long readId) {
+    boolean isNew = readId != lastRepliedReadId;
+    lastRepliedReadId = readId;
+    return isNew;
   }
 
   @Override

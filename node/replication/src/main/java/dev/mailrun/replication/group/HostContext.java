@@ -68,6 +68,8 @@ public final class HostContext {
     this.tasks = new BlockingTasks(environment);
     this.peers =
         new PeerLinks(
+            environment.loop(),
+            environment.turns(),
             environment.messenger(),
             recovered.ledger(),
             new PeerFitness(environment.loop(), environment.messenger()));

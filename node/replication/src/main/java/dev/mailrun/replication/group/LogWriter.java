@@ -17,6 +17,7 @@ public final class LogWriter {
   private final GroupTable groups;
   private final OperationTimer syncTimer;
   private final StateFileSyncer stateFileSyncer;
+  private final SyncDelay syncDelay;
   private final List<Runnable> afterNextBatch = new ArrayList<>();
   private long endPosition;
   private long syncCount;
@@ -27,6 +28,7 @@ public final class LogWriter {
     this.syncTimer = new OperationTimer(context.environment.loop());
     this.endPosition = context.wal.getEndPosition();
     this.stateFileSyncer = new StateFileSyncer(context);
+    this.syncDelay = new SyncDelay(context.environment.loop(), context.environment.turns());
   }
 
   public long getSyncCount() {
@@ -62,9 +64,14 @@ public final class LogWriter {
     stateFileSyncer.tick();
   }
 
-  /** Starts a batch, unless one is in flight or nothing has changed. */
+  /** Starts a batch, unless one is in flight, more entries are expected, or nothing has changed. */
   public void writeBatch() {
-    if (syncTimer.isRunning() || stateFileSyncer.isFull()) {
+    for (Group group : groups.values()) {
+      if (group.durable.isDirty()) {
+        syncDelay.recordUnwritten(group.getLeaderId());
+      }
+    }
+    if (syncTimer.isRunning() || stateFileSyncer.isFull() || !syncDelay.tryEndBatch()) {
       return;
     }
     RecordBatch batch = new RecordBatch(endPosition);

@@ -73,6 +73,9 @@ public final class ReplicaHost implements ReplicaManager {
   private long tickCount;
   private boolean refreshingSizes;
 
+  /** Whether the next full turn publishes this node's mark, which can then share its packets. */
+  private boolean areMarksDue;
+
   private ReplicaHost(HostContext context, List<HostRecovery.RecoveredGroup> recoveredGroups) {
     this.context = context;
     this.recoveredGroups = recoveredGroups;
@@ -179,6 +182,10 @@ public final class ReplicaHost implements ReplicaManager {
   private void runReplicateStage() {
     if (!context.stopped) {
       groups.values().forEach(this::flushGroup);
+      if (areMarksDue) {
+        areMarksDue = false;
+        groups.values().forEach(this::publishMark);
+      }
     }
   }
 
@@ -217,10 +224,8 @@ public final class ReplicaHost implements ReplicaManager {
 
     diskVerifier.tick();
     writer.tick();
-    for (Group group : groups.values()) {
-      group.tick();
-      publishMark(group);
-    }
+    groups.values().forEach(Group::tick);
+    areMarksDue = true;
     fitness.tick(isCatchingUp());
     context.peers.tick(context.getNanoTime());
     context.peers.ledger.tick();

@@ -8,6 +8,9 @@ import dev.mailrun.replication.proto.GroupMessage;
 import dev.mailrun.replication.proto.PeerBatch;
 import dev.mailrun.replication.proto.SyncMark;
 import dev.mailrun.replication.recovery.IncarnationLedger;
+import dev.mailrun.transport.DeadlineTimer;
+import dev.mailrun.transport.EventLoop;
+import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.ArrayList;
@@ -37,7 +40,8 @@ public final class PeerLinks {
   /** A longer interval between two ticks is a pause, in which a peer could have run unnoticed. */
   private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final class Link {
+  private final class Link {
+    final DeadlineTimer deferralTimer;
     final List<GroupMessage> messages = new ArrayList<>();
     @Nullable SyncMark verifiedMark;
 
@@ -50,6 +54,16 @@ public final class PeerLinks {
     boolean diskNearlyFull;
     long admittedTick = Long.MIN_VALUE;
     long sentPosition = -1;
+
+    Link(int nodeId) {
+      deferralTimer =
+          new DeadlineTimer(
+              loop,
+              () -> {
+                markDue(nodeId);
+                turns.requestPartialTurn();
+              });
+    }
   }
 
   public final IncarnationLedger ledger;
@@ -64,6 +78,8 @@ public final class PeerLinks {
   /** The value of {@code PeerBatch.sender_confirmed}. */
   public boolean diskConfirmed;
 
+  private final EventLoop loop;
+  private final TurnScheduler turns;
   private final PeerMessenger messenger;
   private final Map<Integer, Link> links = new TreeMap<>();
   private final List<Integer> dueNodeIds = new ArrayList<>();
@@ -78,7 +94,14 @@ public final class PeerLinks {
   private long witnessDeadlineTick = Long.MAX_VALUE;
   private int nearlyFullPeerCount;
 
-  public PeerLinks(PeerMessenger messenger, IncarnationLedger ledger, PeerFitness fitness) {
+  public PeerLinks(
+      EventLoop loop,
+      TurnScheduler turns,
+      PeerMessenger messenger,
+      IncarnationLedger ledger,
+      PeerFitness fitness) {
+    this.loop = loop;
+    this.turns = turns;
     this.fitness = fitness;
     this.messenger = messenger;
     this.ledger = ledger;
@@ -90,10 +113,27 @@ public final class PeerLinks {
     }
   }
 
-  /** Sends this node's mark to a peer that has not been sent its current value. */
+  /** Sends a {@code message} that nothing waits for, with another one if possible. */
+  public void sendDeferred(int nodeId, GroupMessage message) {
+    if (!lossUnsynced) {
+      getLink(nodeId).messages.add(message);
+      deferBatch(nodeId);
+    }
+  }
+
+  /** Half a linger covers the fsync after which a follower answers the entries of a turn. */
+  private void deferBatch(int nodeId) {
+    if (turns.getLingerNanos() == 0) {
+      markDue(nodeId);
+    } else {
+      getLink(nodeId).deferralTimer.runWithin(turns.getLingerNanos() / 2);
+    }
+  }
+
+  /** Sends this node's mark, deferred, to a peer that has not been sent its current value. */
   public void publishMark(int nodeId) {
     if (getLink(nodeId).sentPosition != ledger.getOwnMark().getPosition()) {
-      markDue(nodeId);
+      deferBatch(nodeId);
     }
   }
 
@@ -287,6 +327,7 @@ public final class PeerLinks {
     }
     link.messages.clear();
     link.due = false;
+    link.deferralTimer.cancel();
     link.sentPosition = ledger.getOwnMark().getPosition();
     return batch.build();
   }
@@ -301,6 +342,6 @@ public final class PeerLinks {
   }
 
   private Link getLink(int nodeId) {
-    return links.computeIfAbsent(nodeId, _ -> new Link());
+    return links.computeIfAbsent(nodeId, Link::new);
   }
 }

@@ -7,6 +7,7 @@ import dev.mailrun.cluster.time.ClusterClock;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.transport.DeadlineTimer;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import java.util.ArrayDeque;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One round serves all partitions of the node, and other commands pass the held ones. A task has
  * at most one commit in flight, and the dispatcher bounds their bytes.
+ *
+ * <p>While the node lingers, a round costs no packet: it travels with the appends of a turn, and
+ * its answers with their acknowledgements. The next turn proposes the commits.
  */
 public final class DeadlineConfirmer {
   /**
@@ -59,24 +63,20 @@ public final class DeadlineConfirmer {
       Comparator.comparingLong(Answer::round).reversed().thenComparingLong(Answer::ordinal);
 
   private final EventLoop loop;
-  private final TurnScheduler roundTurns;
+  private final TurnScheduler turns;
+  private final DeadlineTimer retryTimer;
   private final Map<Leadership, ArrayDeque<HeldCommit>> commitsByLeadership = new LinkedHashMap<>();
   private final Map<Integer, Answer> answersByNodeId = new HashMap<>();
   private @Nullable ClusterClock clock;
   private IntToLongFunction getPropagationNanos = _ -> 0;
   private long lastRound;
   private long answerCount;
-  private boolean isRetryScheduled;
   private boolean isRoundExpedited;
 
-  /**
-   * Creates a confirmer that holds nothing.
-   *
-   * @param roundTurns paces the rounds; under load, its turns shortly precede those that propose
-   */
-  public DeadlineConfirmer(EventLoop loop, TurnScheduler roundTurns) {
+  public DeadlineConfirmer(EventLoop loop, TurnScheduler turns) {
     this.loop = loop;
-    this.roundTurns = roundTurns;
+    this.turns = turns;
+    this.retryTimer = new DeadlineTimer(loop, this::retryRound);
   }
 
   /** Sets the source of the propagation delay to a peer, by its node ID. */
@@ -87,7 +87,8 @@ public final class DeadlineConfirmer {
   void start(ClusterClock clock) {
     this.clock = clock;
     clock.setUpperBoundListener(this::acceptAnswer);
-    roundTurns.addStage(TurnScheduler.Phase.SEND, () -> startRound(/* isRetry= */ false));
+    turns.addStage(
+        TurnScheduler.Phase.REPLICATE, () -> startRoundForNewCommits(getMaxReplyDelayNanos()));
   }
 
   /** Passes {@code command} to the proposer of {@code leadership}, once it may be stamped. */
@@ -106,7 +107,7 @@ public final class DeadlineConfirmer {
     if (isExpedited) {
       expediteRound();
     } else {
-      roundTurns.requestTurn();
+      turns.requestTurn();
     }
     scheduleRetry();
   }
@@ -135,16 +136,31 @@ public final class DeadlineConfirmer {
       loop.execute(
           () -> {
             isRoundExpedited = false;
-            startRound(/* isRetry= */ false);
+            startRoundForNewCommits(0);
           });
     }
   }
 
-  private void startRound(boolean isRetry) {
+  private long getMaxReplyDelayNanos() {
+    return turns.getLingerNanos() / 2;
+  }
+
+  /** Returns how long the linger can delay the answer for a commit. */
+  private long getMaxLingerDelayNanos() {
+    return turns.getLingerNanos() + getMaxReplyDelayNanos();
+  }
+
+  private void startRoundForNewCommits(long maxReplyDelayNanos) {
+    if (commitsByLeadership.values().stream().anyMatch(held -> held.getLast().round > lastRound)) {
+      startRound(maxReplyDelayNanos);
+    }
+  }
+
+  private void startRound(long maxReplyDelayNanos) {
     Set<Integer> nodeIds = new TreeSet<>();
     commitsByLeadership.forEach(
         (leadership, commits) -> {
-          if (isRetry && getHeldNanos(commits.getFirst()) >= computeRetryNanos(leadership)) {
+          if (getHeldNanos(commits.getFirst()) >= computeRetryNanos(leadership)) {
             nodeIds.addAll(leadership.getReplica().listOtherVoterIds());
           } else if (commits.getLast().round > lastRound) {
             nodeIds.addAll(selectPeers(leadership));
@@ -152,7 +168,9 @@ public final class DeadlineConfirmer {
         });
     if (!nodeIds.isEmpty()) {
       lastRound++;
-      nodeIds.forEach(id -> Objects.requireNonNull(clock).requestUpperBound(id, lastRound));
+      for (int nodeId : nodeIds) {
+        Objects.requireNonNull(clock).requestUpperBound(nodeId, lastRound, maxReplyDelayNanos);
+      }
     }
   }
 
@@ -166,6 +184,7 @@ public final class DeadlineConfirmer {
   /** Counts the nearest majority, so that a distant voter that has answered once is replaced. */
   private long computeRetryNanos(Leadership leadership) {
     return RETRY_NANOS
+        + getMaxLingerDelayNanos()
         + leadership.getReplica().listOtherVoterIds().stream()
             .mapToLong(getPropagationNanos::applyAsLong)
             .sorted()
@@ -188,6 +207,10 @@ public final class DeadlineConfirmer {
         commitsByLeadership.values().stream()
             .anyMatch(commits -> commits.getFirst().round <= round);
     releaseCommits();
+    if (isNeeded) {
+      retryTimer.cancel();
+      scheduleRetry();
+    }
     return isNeeded;
   }
 
@@ -214,16 +237,14 @@ public final class DeadlineConfirmer {
   }
 
   private void scheduleRetry() {
-    if (!isRetryScheduled && !commitsByLeadership.isEmpty()) {
-      isRetryScheduled = true;
-      loop.schedule(RETRY_NANOS, this::retryRound);
+    if (!commitsByLeadership.isEmpty()) {
+      retryTimer.runWithin(RETRY_NANOS + getMaxLingerDelayNanos());
     }
   }
 
   private void retryRound() {
-    isRetryScheduled = false;
     releaseCommits();
-    startRound(/* isRetry= */ true);
+    startRound(0);
     scheduleRetry();
   }
 }

@@ -58,7 +58,7 @@ public final class RequestHandler {
   private final Dispatcher dispatcher;
   private final AdmissionControl admission;
   private final LongSupplier mapVersion;
-  private long clientCommandCount;
+  private final ClientArrivals clientArrivals;
 
   public RequestHandler(
       Partitions partitions,
@@ -70,6 +70,7 @@ public final class RequestHandler {
     this.dispatcher = dispatcher;
     this.admission = admission;
     this.mapVersion = mapVersion;
+    this.clientArrivals = new ClientArrivals(context.turns());
   }
 
   void handle(ClientSession session, Request request) {
@@ -124,9 +125,8 @@ public final class RequestHandler {
         && partition.getReplica().getLeaderNodeId() == request.getUnreachableNodeId();
   }
 
-  /** Returns the number of admitted commands that came from neither a task nor an outbox. */
-  public long getClientCommandCount() {
-    return clientCommandCount;
+  public ClientArrivals getClientArrivals() {
+    return clientArrivals;
   }
 
   /** This and the other handlers return a refusal, or null if they will answer later. */
@@ -226,7 +226,9 @@ public final class RequestHandler {
       admission.releaseCommand(account, sizeBytes);
       return NodeResults.DELIVERIES_BLOCKED;
     }
-    clientCommandCount += isDelivery ? 0 : 1;
+    if (!isDelivery) {
+      clientArrivals.recordCommand(arrivalNanos);
+    }
     String stoppedRunId = handler.stopsTask() ? command.getRunId() : null;
     leadership.submit(
         command,
@@ -235,6 +237,8 @@ public final class RequestHandler {
           admission.releaseCommand(account, sizeBytes);
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
+          } else {
+            clientArrivals.recordAnswer();
           }
           if (stoppedRunId != null && result.getCode() == ResultCode.RESULT_CODE_OK) {
             dispatcher.onStopRequested(leadership, stoppedRunId);

@@ -109,7 +109,7 @@ class DispatcherTest {
       assertThat(result.get().getTaskContinues()).isTrue();
     }
 
-    assertThat(harness.turns.pollAwaitedTurnCount()).isEqualTo(expectedExpeditedCount);
+    assertThat(harness.turns.getAwaitedTurnCount()).isEqualTo(expectedExpeditedCount);
   }
 
   @ParameterizedTest

@@ -97,6 +97,25 @@ class DeadlineConfirmerTest {
   }
 
   @Test
+  void aLingeringRoundLeavesWithTheTurnAndLetsItsAnswerWait() {
+    harness.turns.setLingerNanos(32_000_000);
+    harness.turns.expediteTurn();
+    harness.advanceMillis(1);
+    var result = commitTimeout(0);
+
+    harness.advanceMillis(20);
+    assertThat(harness.clock.requests).isEmpty();
+    harness.advanceMillis(20);
+    assertThat(harness.clock.requests).containsExactly(new UpperBoundRequest(2, 1, 16_000_000));
+    harness.advanceMillis(40);
+    assertThat(harness.clock.requests).contains(new UpperBoundRequest(3, 2, 0));
+
+    answerRequests(3);
+    harness.advanceMillis(70);
+    assertThat(result.get().getCode()).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
   void roundIsNotRepeatedBeforeAnotherRegionCanAnswer() {
     harness.partitions.getContext().confirmer().setPropagationSource(_ -> 60_000_000);
     commitTimeout(0);

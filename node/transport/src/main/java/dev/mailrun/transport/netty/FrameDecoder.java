@@ -35,6 +35,7 @@ final class FrameDecoder {
   private byte[] body = EMPTY;
   private int bodyLength;
   private int receivedLength;
+  private boolean hasReservation;
 
   FrameDecoder(FrameMemory memory, FrameMemory.Holder holder) {
     this.memory = memory;
@@ -78,6 +79,7 @@ final class FrameDecoder {
     input.readBytes(body, receivedLength, byteCount);
     receivedLength += byteCount;
     if (receivedLength < bodyLength) {
+      hasReservation = true;
       memory.reserve(holder, body.length - previousCapacity);
       return null;
     }
@@ -92,7 +94,10 @@ final class FrameDecoder {
 
   /** Forgets the current frame. */
   void releaseFrame() {
-    memory.release(holder);
+    if (hasReservation) {
+      hasReservation = false;
+      memory.release(holder);
+    }
     body = EMPTY;
     state = State.LENGTH;
   }

@@ -20,6 +20,15 @@ public interface PeerMessenger {
   /** Sends without waiting for the next turn, for messages that measure a round trip. */
   void sendNow(int nodeId, PeerChannel channel, MessageLite message);
 
+  /**
+   * Sends with the next frame that the peer gets for another reason, and at the latest after {@code
+   * maxDelayNanos}.
+   */
+  default void sendWithin(
+      int nodeId, PeerChannel channel, MessageLite message, long maxDelayNanos) {
+    sendNow(nodeId, channel, message);
+  }
+
   /** Returns false while bulk data for the peer should be held back. */
   boolean isWritable(int nodeId);
 

@@ -72,6 +72,26 @@ class ConnectionMessengerTest {
   }
 
   @Test
+  void aDelayedMessageLeavesWithTheNextFrameOrAtItsDeadline() {
+    first.send(2, "a");
+    runMillis(1_000);
+
+    first.sendWithinMillis(2, "b", 50);
+    runMillis(20);
+    assertThat(second.received).containsExactly("a");
+    first.send(2, "c");
+    runMillis(5);
+    assertThat(second.received).containsExactly("a", "b", "c");
+
+    first.sendWithinMillis(2, "d", 500);
+    first.sendWithinMillis(2, "e", 50);
+    runMillis(45);
+    assertThat(second.received).hasSize(3);
+    runMillis(10);
+    assertThat(second.received).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @Test
   void replacesAConnectionThatIsSilentlyDead() {
     first.send(2, "a");
     runMillis(1_000);
@@ -269,6 +289,11 @@ class ConnectionMessengerTest {
 
     void send(int nodeId, String text) {
       messenger.send(nodeId, PeerChannel.CONTROL, BytesValue.of(ByteString.copyFromUtf8(text)));
+    }
+
+    void sendWithinMillis(int nodeId, String text, long maxDelayMillis) {
+      var message = BytesValue.of(ByteString.copyFromUtf8(text));
+      messenger.sendWithin(nodeId, PeerChannel.CONTROL, message, maxDelayMillis * 1_000_000);
     }
 
     @Override

@@ -65,6 +65,7 @@ public final class SimulatedNode {
   private final ColdReads coldReads = new ColdReads();
   private Latency readLatency = READ_LATENCY;
   private @Nullable Latency slowDiskLatency;
+  private boolean hasSpareCpu;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private @Nullable NodeBackups backups;
@@ -253,6 +254,11 @@ public final class SimulatedNode {
     coldReads.setNanosPerRun(duration.toNanos());
   }
 
+  /** Makes every process of this node measure an idle machine, so that it never lingers. */
+  public void reserveSpareCpu() {
+    hasSpareCpu = true;
+  }
+
   /** Delays every write; null restores the healthy latency. */
   public void setSlowDiskLatency(@Nullable Latency latency) {
     slowDiskLatency = latency;
@@ -338,6 +344,8 @@ public final class SimulatedNode {
               throw new IllegalStateException("fatal error", failure);
             });
     Node started = new Node(config, environment);
+    // A process without job threads stands for a busy machine of one core, on which it lingers.
+    started.setUtilizationMeter(() -> hasSpareCpu || loop.needsJobThreads() ? 0 : 1);
     try {
       started.start(() -> {});
     } catch (IOException e) {
