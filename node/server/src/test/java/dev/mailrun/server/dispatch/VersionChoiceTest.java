@@ -207,6 +207,33 @@ class VersionChoiceTest {
         .isEqualTo(declaresMore ? VersionRules.UNKNOWN : VersionRules.UNCONSTRAINED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetOfAParkedRunCountsAStepThatALostTaskMayHaveStarted(boolean losesTask) {
+    var hello = TestWorker.createHello(losesTask ? "old" : "parking");
+    var commit = CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
+    commit.addEntriesBuilder().getWaitBuilder().setTimeoutMs(0);
+    loseTask(hello, commit);
+    TestWorker worker = new TestWorker(harness, TestWorker.createHello("parking"), 2);
+    worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
+    Task task = worker.takeTasksAfter(5_000).getFirst();
+    var failure =
+        FailTask.newBuilder().setInstanceId(task.getInstanceId()).setPosition(1).setPark(true);
+    worker.commit(
+        Request.newBuilder()
+            .setTaskToken(task.getToken())
+            .setCommand(Command.newBuilder().setRunId("run").setFailTask(failure))
+            .build());
+    harness.advanceMillis(50);
+
+    reset(ResetRun.newBuilder().setPosition(0));
+
+    task = worker.takeTasksAfter(5_000).getFirst();
+    assertThat(task.getHistoryLength()).isZero();
+    assertThat(VersionRules.findRequiredVersion(task.getVersionConstraints(), CHANGE_ID))
+        .isEqualTo(losesTask ? VersionRules.UNKNOWN : VersionRules.UNCONSTRAINED);
+  }
+
   private void failStep(WorkerHello.Builder hello) {
     var commit = CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Down"));
     commit.addEntriesBuilder().getStepBuilder().setName("ship").setFailure(commit.getFail());
