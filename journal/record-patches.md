@@ -34,6 +34,9 @@ A send includes the 15% of duplicates. The bytes that leave a node are its socke
 
 The roofline is 30 µs. The first column is 8.4 times that, and the last 7.2.
 
+At 24,000/s, with that day's changes of the archive, the kept design took 164 µs: the loop 93, the store thread 36, reading threads 11, the write-ahead log 8, the archive's files 4 and RocksDB 3.
+The ack p99 was 45 ms over 30 s without a refusal, with 169 disk reads for 1,000 sends. The send-to-handler p99 was 823 ms, so that rate was not sustained.
+
 ## What a record holds
 
 Means over 1,500 events of the benchmark's generator, in runs of its lengths.
@@ -92,10 +95,10 @@ Now up to 16 consecutive items share one key, and each adds 12 bytes. 300,000 ru
 | Cost | |
 |---|---|
 | An item's insertion moves its cell | About 0.7 µs a send |
-| A start looks up each item, where it only appended | Opening 3.3M items took 9 CPU seconds in place of 4.5, and 4.4 s in place of 2.7, on the overloaded machine. It reads their summaries once in place of twice |
-| The index now holds three times the items | A start with a full index takes that much longer again. Not measured |
+| A start looks up each item, where it only appended | Opening a cached store of 600,000 runs and 6.6M items on two cores took 6.8 to 8.3 s in place of 2.7 to 3.3, in five runs each. It reads their summaries once in place of twice |
+| The index now holds three times the items | A start with a full default index would take about 35 s, by extrapolation, and took about 5 |
 
-Tables that double during a start saved less than a tenth of that time, and took more memory. With 19M live runs the runs alone fill the default index, so nothing changes there.
+Rebuilding the growing tables is two fifths of that load. Growing them by half in place of a fifth saved only a tenth, for more memory, and was not kept. Appending first and merging each table in bulk was not tried. With 19M live runs the runs alone fill the default index, so nothing changes there.
 
 ## Copies of led runs
 
@@ -115,7 +118,7 @@ Reads of records fell from 1,360 to 330 bytes a send, with about 200 MB for the 
 ## Small checkpoints
 
 At 200 `short` sends a second, a node wrote 30 checkpoints a second of about 20 runs each, and its store thread took 125 of 1,090 µs a send. The cost is a sync and a wake-up for each.
-A checkpoint below 256 KiB now waits 1.2 s in place of 0.4. A new leader then executes up to 1.5 s of so light a load. A test shows the number of checkpoints; I did not measure the CPU.
+A checkpoint below 256 KiB now waits 1.2 s in place of 0.4. A new leader then executes up to 1.5 s of so light a load. On three nodes at 600 `short` sends/s, the store thread fell from 116 to 68 µs a send, in one run each.
 
 ## What stands in the way
 
