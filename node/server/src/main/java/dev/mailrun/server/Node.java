@@ -204,7 +204,9 @@ public final class Node {
             forwardingTurns,
             member.getClock(),
             new LingerPolicy.Load(
-                partitions::getCommandCount, requestHandler.getClientArrivals(), utilizationMeter),
+                partitions::estimateLiveCommandCount,
+                requestHandler.getClientArrivals(),
+                utilizationMeter),
             config.resources().maxLinger());
     turns.addStage(TurnScheduler.Phase.SEND, lingerPolicy::update);
     new IndexGauges(partitions, dispatcher::hasNoWorker).start();

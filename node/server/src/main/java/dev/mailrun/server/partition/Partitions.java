@@ -115,6 +115,11 @@ public final class Partitions implements StateMachine.Factory {
     return commandCount;
   }
 
+  /** Like {@link #getCommandCount()}, without those of timeouts, which follow from no client's. */
+  public long estimateLiveCommandCount() {
+    return commandCount - scheduler.estimateTimeoutCommandCount();
+  }
+
   /** Returns the number of commands that this node has proposed since it started. */
   public long getProposedCommandCount() {
     return proposedCommandCount;

@@ -99,6 +99,7 @@ public final class Scheduler {
   private final DeferralBudget deferrals;
   private final PriorityQueue<Flow> readyFlows = new PriorityQueue<>(Scheduler::compareFlows);
   private long virtualTime;
+  private long timeoutCount;
 
   Scheduler(PartitionContext context) {
     this.context = context;
@@ -113,6 +114,11 @@ public final class Scheduler {
 
   DeferralBudget getDeferrals() {
     return deferrals;
+  }
+
+  /** Returns about how many commands timeouts have caused: an expiry and a commit for each. */
+  long estimateTimeoutCommandCount() {
+    return 2 * timeoutCount;
   }
 
   WorkBudget getBudget() {
@@ -191,6 +197,8 @@ public final class Scheduler {
         chargeItems(flow, 1);
         if (flow.workClass == WorkClass.LIVE_TASK) {
           budget.recordLiveTask();
+        } else if (flow.workClass == WorkClass.TIMEOUT) {
+          timeoutCount++;
         }
         readyFlows.add(flow);
       }

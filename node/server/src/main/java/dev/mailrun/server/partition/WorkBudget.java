@@ -20,7 +20,7 @@ final class WorkBudget {
   static final double INITIAL_RATE = 16_000;
 
   /** The capacity of a thread, as a fraction of its time. The rest absorbs bursts and pauses. */
-  static final double MAX_UTILIZATION = 0.85;
+  static final double MAX_UTILIZATION = 0.9;
 
   /** Tokens are spent once per turn, so this keeps the minimum rate for turns of up to 250 ms. */
   private static final double MIN_CAPACITY = MIN_RATE / 4;
@@ -33,7 +33,7 @@ final class WorkBudget {
 
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(24);
 
-  /** What a command waits before its proposal on a node with traffic. */
+  /** What a command typically waits before its proposal on a busy node. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(8);
 
   /** An item reaches the store with the next checkpoint, so a faster rate would oscillate. */
@@ -93,7 +93,9 @@ final class WorkBudget {
     double elapsedNanos = (double) (nowNanos - turnNanos);
     turnNanos = nowNanos;
     // A late turn finds live commands waiting, so the time that it has lost is not spare.
-    tokens += Math.max(rate * Math.min(elapsedNanos, LINGER_NANOS), minRate * elapsedNanos) / 1e9;
+    tokens +=
+        Math.max(rate * Math.min(elapsedNanos, (double) LINGER_NANOS), minRate * elapsedNanos)
+            / 1e9;
     if (tokens > getCapacity()) {
       // An unused rate says nothing about the capacity.
       double decayedRate = rate * Math.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS);

@@ -56,7 +56,7 @@ class WorkBudgetTest {
     hasBacklog = true;
     runTurns(5_000);
 
-    liveLoopUtilization = 0.9;
+    liveLoopUtilization = 0.95;
     runTurns(5_000);
 
     assertThat(budget.getRate()).isEqualTo(WorkBudget.MIN_RATE);
@@ -217,7 +217,7 @@ class WorkBudgetTest {
     storeQueueMillis = Math.max(0, storeQueueMillis - TURN_MILLIS);
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       dirtyMillis[partition] += tokenCount * storeMicrosPerToken / 1e3 / PARTITION_COUNT;
-      long phaseMillis = partition * CHECKPOINT_INTERVAL_MILLIS / PARTITION_COUNT;
+      int phaseMillis = partition * CHECKPOINT_INTERVAL_MILLIS / PARTITION_COUNT;
       if (nowMillis % CHECKPOINT_INTERVAL_MILLIS == phaseMillis) {
         storeQueueMillis += dirtyMillis[partition];
         dirtyMillis[partition] = 0;
