@@ -334,6 +334,10 @@ public final class RequestHandler {
         result -> {
           session.endQuery(requestId);
           admission.releaseRead(isLongPoll);
+          if (isLongPoll) {
+            // It resumes after the turn that has applied the change, which has lingered already.
+            context.turns().requestPartialTurn();
+          }
           if (result.getCode() == ResultCode.RESULT_CODE_NOT_LEADER) {
             responder.accept(NodeResults.NOT_LEADER);
           } else if (result.getCode() == ResultCode.RESULT_CODE_OVERLOADED

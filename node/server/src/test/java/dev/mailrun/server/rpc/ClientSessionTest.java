@@ -21,8 +21,10 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.Request;
+import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.TerminateRun;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.StubClusterClock;
 import dev.mailrun.server.environment.Grant;
@@ -428,6 +430,33 @@ class ClientSessionTest {
 
     assertThat(listResultCodes())
         .containsExactly(RESULT_CODE_INVALID_ARGUMENT, ResultCode.RESULT_CODE_PAYLOAD_TOO_LARGE);
+  }
+
+  @Test
+  void theAnswerToALongPollDoesNotLinger() throws Exception {
+    harness.submit(TestCommands.createStart("run"));
+    harness.advanceMillis(50);
+    sendFrame(ClientFrame.newBuilder().addRequests(createLongPoll()));
+    harness.turns.setLingerNanos(SECONDS.toNanos(1));
+    connection.frames.clear();
+
+    harness.submit(
+        Command.newBuilder()
+            .setRunId("run")
+            .setTerminate(TerminateRun.getDefaultInstance())
+            .build());
+    for (int millis = 0;
+        harness.appliedCommands.stream().noneMatch(Command::hasTerminate);
+        millis++) {
+      assertThat(millis).isLessThan(3_000);
+      harness.advanceMillis(1);
+    }
+    harness.advanceMillis(50);
+
+    assertThat(connection.frames)
+        .flatMap(NodeFrame::getResponsesList)
+        .singleElement()
+        .matches(Response::hasQueryResult);
   }
 
   @Test
