@@ -154,7 +154,7 @@ public final class Node {
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics(), context.limits());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
-    var admission = new AdmissionControl(context, dispatcher::countBlockedRuns);
+    var admission = new AdmissionControl(context, dispatcher);
     admission.setPropagationSource(member.getMessenger()::getMaxPropagationNanos);
     requestHandler = new RequestHandler(partitions, dispatcher, admission, () -> mapVersion);
     clientService =
@@ -335,6 +335,7 @@ public final class Node {
   void setCpuLoadMeter(CpuLoadMeter meter) {
     cpuLoadMeter = meter::pollLoadPercent;
     partitions.setLoopMeter(meter::readLoopBusyNanos);
+    dispatcher.setLoopMeter(meter::readLoopBusyNanos);
   }
 
   /** Sets, before {@link #start}, the utilization that the linger follows. It is otherwise 0.5. */

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class Dispatcher {
   private final TurnScheduler turns;
   private final ReconnectPeriod reconnectPeriod;
   private final TaskMemory memory;
+  private final CommitLimit commitLimit;
   private final SparePermits sparePermits = new SparePermits();
   private final Map<String, WorkerPool> poolsByWorkflow = new LinkedHashMap<>();
 
@@ -82,6 +84,7 @@ public final class Dispatcher {
 
   public Dispatcher(EventLoop loop, TurnScheduler turns, NodeMetrics metrics, NodeLimits limits) {
     this.memory = new TaskMemory(limits);
+    this.commitLimit = new CommitLimit(loop.getNanoTime());
     this.loop = loop;
     this.turns = turns;
     this.reconnectPeriod = new ReconnectPeriod(loop);
@@ -132,6 +135,7 @@ public final class Dispatcher {
   private void endTurn() {
     memory.evictExcessRecords();
     activePools.removeIf(WorkerPool::isIdle);
+    commitLimit.recordTurn(activePools.size(), loop.getNanoTime());
     for (Iterator<WorkerPool> pools = starvedPools.iterator(); pools.hasNext(); ) {
       WorkerPool pool = pools.next();
       int runCount = 0;
@@ -158,6 +162,16 @@ public final class Dispatcher {
       }
     }
     return (int) runCount;
+  }
+
+  /** Returns whether tasks have lately waited because the loop had too many commits to execute. */
+  public boolean isHoldingTasks() {
+    return commitLimit.isHoldingTasks();
+  }
+
+  /** {@code busyNanos} returns, on the loop, the total time that it has had work. */
+  public void setLoopMeter(LongSupplier busyNanos) {
+    commitLimit.setLoopMeter(busyNanos);
   }
 
   /** Sets the route to the leaders of limits, before the first leadership. */
@@ -349,11 +363,13 @@ public final class Dispatcher {
       // The worker keeps the task and repeats the command.
       callback.accept(NodeResults.OVERLOADED);
     } else {
+      commitLimit.recordCommit();
       table.submit(
           session,
           request,
           result -> {
             memory.removeCommand(sizeBytes);
+            commitLimit.recordAnswer();
             callback.accept(result);
           });
     }
@@ -460,7 +476,7 @@ public final class Dispatcher {
   @Nullable WorkerPool getOrCreatePool(String workflow) {
     WorkerPool pool = poolsByWorkflow.get(workflow);
     if (pool == null && poolsByWorkflow.size() < MAX_WORKFLOWS_PER_NODE) {
-      pool = new WorkerPool(workflow, memory, starvedPools::add);
+      pool = new WorkerPool(workflow, memory, commitLimit, starvedPools::add);
       workflowMetrics.registerHostedWorkflow(workflow);
       poolsByWorkflow.put(workflow, pool);
       for (PartitionDispatcher partition : partitionsById.values()) {

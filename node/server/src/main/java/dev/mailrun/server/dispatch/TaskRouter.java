@@ -97,7 +97,7 @@ record TaskRouter(
       RunHandle run, WorkerPool pool, Predicate<WorkerSession> filter) {
     RunHints.CachedHandler cached = hints.getCachedHandler(run.getRunId());
     return cached != null
-            && pool.hasMemory()
+            && pool.hasRoomForTask()
             && cached.worker().canTakeTask(pool.workflow)
             && filter.test(cached.worker())
         ? cached.worker()

@@ -37,6 +37,7 @@ final class WorkerPool {
   boolean hasBeenServed;
 
   private final TaskMemory memory;
+  private final CommitLimit commitLimit;
   private final Consumer<WorkerPool> starvationListener;
   private final List<WorkerSession> sessions = new ArrayList<>();
 
@@ -61,7 +62,12 @@ final class WorkerPool {
   private record SentTask(Assignment assignment, long sentNanos) {}
 
   /** {@code starvationListener} learns that a run has found no worker with a credit. */
-  WorkerPool(String workflow, TaskMemory memory, Consumer<WorkerPool> starvationListener) {
+  WorkerPool(
+      String workflow,
+      TaskMemory memory,
+      CommitLimit commitLimit,
+      Consumer<WorkerPool> starvationListener) {
+    this.commitLimit = commitLimit;
     this.memory = memory;
     this.workflow = workflow;
     this.starvationListener = starvationListener;
@@ -112,7 +118,7 @@ final class WorkerPool {
 
   /** Returns a worker that passes {@code filter} and can take a task. */
   @Nullable WorkerSession findWorker(Predicate<WorkerSession> filter) {
-    if (!hasMemory()) {
+    if (!hasRoomForTask()) {
       return null;
     }
     WorkerSession near =
@@ -120,9 +126,9 @@ final class WorkerPool {
     return near != null ? near : findNextWorker(filter);
   }
 
-  /** Returns whether the node has the memory for another task of this workflow. */
-  boolean hasMemory() {
-    return memory.canDispatchTask(assignmentBytes);
+  /** Returns whether the node has the memory and the time for another task of this workflow. */
+  boolean hasRoomForTask() {
+    return memory.canDispatchTask(assignmentBytes) && commitLimit.canStartTask(assignmentCount);
   }
 
   private boolean isNear(WorkerSession session) {
@@ -148,6 +154,7 @@ final class WorkerPool {
   void addAssignment(Assignment assignment, int sizeBytes) {
     starved = false;
     assignmentCount++;
+    commitLimit.recordTask();
     addAssignmentBytes(TaskMemory.computeAssignmentBytes(assignment.runId));
     recentTaskBytes = Math.max(sizeBytes, recentTaskBytes - Math.ceilDiv(recentTaskBytes, 8));
     if (assignment.worker == getCurrentWorker()) {

@@ -194,7 +194,7 @@ final class WorkflowQueue {
   private boolean canStartRun() {
     return live.isEmpty()
         && !backlog.hasDueRun(leadership.getTime())
-        && pool.hasMemory()
+        && pool.hasRoomForTask()
         && pool.hasWorker(worker -> worker.canTakeTask(pool.workflow));
   }
 

@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler.Phase;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +41,15 @@ public final class AdmissionControl {
   private int activeCount;
   private int previousActiveCount;
 
-  /** {@code countBlockedRuns} returns the runs whose tasks wait for this node's commits. */
-  public AdmissionControl(PartitionContext context, IntSupplier countBlockedRuns) {
+  public AdmissionControl(PartitionContext context, Dispatcher dispatcher) {
     EventLoop loop = context.loop();
     limits = context.limits();
-    commandLimit = new CommandLimit(limits.maxCommandCount(), countBlockedRuns, loop.getNanoTime());
+    commandLimit =
+        new CommandLimit(
+            limits.maxCommandCount(),
+            dispatcher::countBlockedRuns,
+            dispatcher::isHoldingTasks,
+            loop.getNanoTime());
     periodStartNanos = loop.getNanoTime();
     context.turns().addStage(Phase.SEND, () -> recordTurn(loop.getNanoTime()));
     context

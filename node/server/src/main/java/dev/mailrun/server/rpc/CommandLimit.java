@@ -2,6 +2,7 @@ package dev.mailrun.server.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -31,8 +32,15 @@ final class CommandLimit {
   /** An overload begins once the periods' {@link #weighCongestion} adds up to more than this. */
   private static final int BURST_PERIOD_COUNT = 20;
 
+  /**
+   * Tasks that are held back in favour of commands make an overload after 20 s. That is the time in
+   * which the compiler raises the capacity of a node that has just started.
+   */
+  private static final double HELD_TASK_WEIGHT = 0.05;
+
   private final int maxLimit;
   private final IntSupplier countBlockedRuns;
+  private final BooleanSupplier isHoldingTasks;
   private int blockedRunCount;
   private long periodStartNanos;
   private double congestedPeriodCount;
@@ -42,7 +50,9 @@ final class CommandLimit {
   private long transitCount;
   private LongSupplier getPropagationNanos = () -> 0;
 
-  CommandLimit(int maxLimit, IntSupplier countBlockedRuns, long nowNanos) {
+  CommandLimit(
+      int maxLimit, IntSupplier countBlockedRuns, BooleanSupplier isHoldingTasks, long nowNanos) {
+    this.isHoldingTasks = isHoldingTasks;
     this.maxLimit = maxLimit;
     this.countBlockedRuns = countBlockedRuns;
     periodStartNanos = nowNanos;
@@ -92,17 +102,19 @@ final class CommandLimit {
   }
 
   /**
-   * Returns -1 for a period without a standing queue, and otherwise the fraction of the room for
-   * bursts that the queue has filled. So the longer the queue, the sooner it counts as an overload.
+   * Returns -1 for a period without a standing queue or held tasks, and otherwise the fraction of
+   * the room for bursts that the queue has filled. So the longer the queue, the sooner it counts as
+   * an overload.
    */
   private double weighCongestion() {
     long standingCount = getOverloadLimit() + transitCount;
+    double minWeight = isHoldingTasks.getAsBoolean() ? HELD_TASK_WEIGHT : -1;
     if (maxQueuedCount < standingCount) {
-      return -1;
+      return minWeight;
     }
     int limit = getLimit();
     return maxQueuedCount >= limit
         ? 1
-        : (double) (maxQueuedCount - standingCount) / (limit - standingCount);
+        : Math.max(minWeight, (double) (maxQueuedCount - standingCount) / (limit - standingCount));
   }
 }

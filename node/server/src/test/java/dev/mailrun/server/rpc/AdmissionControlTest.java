@@ -15,8 +15,9 @@ import org.junit.jupiter.api.Test;
 class AdmissionControlTest {
   private static final int LIMIT = CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT;
 
+  private final LeaderHarness harness = new LeaderHarness();
   private final AdmissionControl admission =
-      new AdmissionControl(new LeaderHarness().partitions.getContext(), () -> 0);
+      new AdmissionControl(harness.partitions.getContext(), harness.dispatcher);
   private final AdmissionAccount account = new AdmissionAccount();
   private final Command send = TestCommands.createSend("run");
 

@@ -62,7 +62,7 @@ class ClientSessionTest {
           new RequestHandler(
               harness.partitions,
               harness.dispatcher,
-              new AdmissionControl(harness.partitions.getContext(), () -> 0),
+              new AdmissionControl(harness.partitions.getContext(), harness.dispatcher),
               () -> 0),
           harness.dispatcher,
           _ -> Grant.of(permissions),

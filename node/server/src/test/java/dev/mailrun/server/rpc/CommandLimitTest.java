@@ -10,7 +10,9 @@ class CommandLimitTest {
   private static final int MAX_LIMIT = 16_384;
 
   private int blockedRunCount;
-  private final CommandLimit limit = new CommandLimit(MAX_LIMIT, () -> blockedRunCount, 0);
+  private boolean isHoldingTasks;
+  private final CommandLimit limit =
+      new CommandLimit(MAX_LIMIT, () -> blockedRunCount, () -> isHoldingTasks, 0);
   private long nowMillis;
   private int queuedCount;
   private int refusalCount;
@@ -127,6 +129,18 @@ class CommandLimitTest {
 
     runTurns(5_000, 100, 300);
     assertThat(limit.getLimit()).isEqualTo(CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT);
+  }
+
+  @Test
+  void tasksThatAreHeldBackForLongAreAnOverload() {
+    isHoldingTasks = true;
+    blockedRunCount = 5_000;
+
+    runTurns(19_000, 30, 30);
+    assertThat(limit.getLimit()).isEqualTo(CommandLimit.BURST_FACTOR * CommandLimit.MIN_LIMIT);
+
+    runTurns(2_000, 30, 30);
+    assertThat(limit.getLimit()).isLessThanOrEqualTo(5 * 30);
   }
 
   private void runTurns(int durationMillis, int arrivalsPerTurn, int maxAnswersPerTurn) {
