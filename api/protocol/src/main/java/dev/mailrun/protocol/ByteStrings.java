@@ -14,6 +14,10 @@ import java.security.NoSuchAlgorithmException;
  * buffers that its own methods return.
  */
 public final class ByteStrings {
+  /** Creating one takes as long as digesting a small payload. */
+  private static final ThreadLocal<MessageDigest> SHA_256_DIGESTS =
+      ThreadLocal.withInitial(ByteStrings::createSha256Digest);
+
   private ByteStrings() {}
 
   /**
@@ -61,10 +65,14 @@ public final class ByteStrings {
   }
 
   public static byte[] computeSha256(ByteString data) {
+    MessageDigest digest = SHA_256_DIGESTS.get();
+    digest.update(viewBytes(data));
+    return digest.digest();
+  }
+
+  private static MessageDigest createSha256Digest() {
     try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(viewBytes(data));
-      return digest.digest();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("The JDK lacks SHA-256", e);
     }
