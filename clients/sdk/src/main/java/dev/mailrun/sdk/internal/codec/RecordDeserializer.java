@@ -24,7 +24,7 @@ import java.util.Arrays;
 
 /**
  * Reads a record as Jackson does, but faster. A plain loop's replay spends most of its time here
- * (journal/long-run-cost.md).
+ * (journal/replay-cost.md).
  *
  * <p>It expects the fields in the order of the components, which saves looking up their names. And
  * it detects a repeated component itself, which saves the parser a set of names for each object.
