@@ -44,8 +44,8 @@ Server threads are from the last run of 619b7a20. The shares within a thread com
 | Servers | µs a send | Limit |
 |---|---|---|
 | Reading a task's groups, on the prefetch threads | 19 | |
-| Building, framing and sending it, with the answers in the same frames: 13 to 17% of the loop | 17 to 22 | 22 for both rows |
-| The rest of the loop: commands, sealing, records, replication | 106 to 111 | 24 for this and the next row |
+| Building, framing and sending it, with the answers in the same frames: 10 to 18% of the loop | 13 to 23 | 22 for both rows |
+| The rest of the loop: commands, sealing, records, replication | 105 to 115 | 24 for this and the next row |
 | Store, log, archive | 54 | |
 | Compilers and collector | 18 | |
 
@@ -65,7 +65,7 @@ nor credits limited it, so both are unchanged.
 Cores compute, and nothing waits: the median send reaches its handler 5 ms after its acknowledgement.
 
 A task of `long` took 56 µs under the profiler: 9 for the event's JSON, 8 to decode, encode and check the loop's state, 14 on the loop, 4 in the pool, and no
-other part above 3. The handler's part takes 15 µs when it is repeated on one thread, against 37 in a worker, probably because its caches are cold.
+other part above 3. The handler's part takes 15 to 17 µs when it is repeated on one thread, against 37 in a worker, probably because its caches are cold.
 
 ## Changes
 
