@@ -157,7 +157,9 @@ final class WorkBudget {
         Math.max(
             storeUtilization / MAX_UTILIZATION,
             (double) maxCheckpointNanos / RATE_TIME_CONSTANT_NANOS);
-    double load = Math.max(loopUtilization / MAX_UTILIZATION, Math.max(storeLoad, logLoad));
+    // A loop that does not linger fills its time with small turns, and has room for larger ones.
+    double loopLoad = Math.min(loopUtilization / MAX_UTILIZATION, latencyNanos / LINGER_NANOS);
+    double load = Math.max(loopLoad, Math.max(storeLoad, logLoad));
     // A pause, or an idle time, counts as no more than two periods.
     double weight = Math.min(elapsedNanos, 2.0 * PERIOD_NANOS) / RATE_TIME_CONSTANT_NANOS;
     double adaptedRate = rate * Math.exp((1 - load) * weight);

@@ -29,7 +29,7 @@ class WorkBudgetTest {
   private final double[] dirtyMillis = new double[PARTITION_COUNT];
   private double storeQueueMillis;
 
-  private DoubleSupplier baseLatencyMillis = () -> 5;
+  private DoubleSupplier baseLatencyMillis = () -> 10;
   private double logMicrosPerToken;
   private double logQueueMillis;
   private double maxLogQueueMillis;
@@ -43,6 +43,7 @@ class WorkBudgetTest {
   void backlogTakesWhatLiveTrafficLeavesOfTheLoop(double liveUtilization, double microsPerToken) {
     liveLoopUtilization = liveUtilization;
     loopMicrosPerToken = microsPerToken;
+    runTurns(5_000);
     hasBacklog = true;
     runTurns(3_000);
 
@@ -51,8 +52,19 @@ class WorkBudgetTest {
   }
 
   @Test
+  void loopThatIsBusyWithSmallTurnsDoesNotThrottleABacklog() {
+    liveLoopUtilization = 0.95;
+    baseLatencyMillis = () -> 1;
+    hasBacklog = true;
+    runTurns(1_000);
+
+    assertThat(budget.getRate()).isGreaterThan(WorkBudget.INITIAL_RATE);
+  }
+
+  @Test
   void backlogYieldsToASurgeOfLiveTraffic() {
     loopMicrosPerToken = 10;
+    runTurns(5_000);
     hasBacklog = true;
     runTurns(5_000);
 
@@ -66,6 +78,7 @@ class WorkBudgetTest {
   @ValueSource(doubles = {10, 100})
   void backlogTakesMostOfTheStore(double microsPerToken) {
     storeMicrosPerToken = microsPerToken;
+    runTurns(5_000);
     hasBacklog = true;
     runTurns(10_000);
 
@@ -77,6 +90,7 @@ class WorkBudgetTest {
   @Test
   void pausesOfAStoreThatIsMostlyIdleDoNotThrottleABacklog() {
     loopMicrosPerToken = 20;
+    runTurns(5_000);
     hasBacklog = true;
     double rate = 0;
     for (int count = 0; count < 20; count++) {
@@ -126,6 +140,7 @@ class WorkBudgetTest {
   @Test
   void pauseOfTheLoopSavesNoBurst() {
     loopMicrosPerToken = 20;
+    runTurns(5_000);
     hasBacklog = true;
     double tokensPerTurn = runTurns(5_000) * TURN_MILLIS / 1e3;
 
@@ -161,6 +176,7 @@ class WorkBudgetTest {
   @Test
   void stallBeforeABacklogDoesNotLetItQueueForLong() {
     logMicrosPerToken = 20;
+    baseLatencyMillis = () -> 5;
     runTurns(10_000);
     baseLatencyMillis = () -> 1_000;
     runTurns(200);
