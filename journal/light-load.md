@@ -17,7 +17,7 @@ The linger began at 500 client commands a second, and these nodes have 257. So e
 | For each send | Without a queue: three nodes on six cores | 15 nodes on six cores | The limit with one turn in 32 ms |
 |---|---|---|---|
 | Data segments to peers; to clients and workers | 7.7; 2.0 | 3.7; 1.0, and 6.0 in all in a quieter run | 0.63; 0.31 |
-| Syncs of the log | About 2.2 | 0.6 to 1.2 | 0.16 |
+| Syncs of the log | About 2.2 | About 0.64 | 0.16 |
 | Wake-ups | 18 | 4.8 to 6.4 | About 2, half of them for clients' frames |
 | µs: node loop; log; store | 1,050; 290; 100 | 1,160; 220; 110 | |
 
@@ -25,12 +25,12 @@ The first column also had ten runs of ten steps a second. Syncs are the log thre
 
 ## Changes
 
-| Build | Data segments | Disk writes | Wake-ups | Log thread, µs | All threads, µs | Ack p50, p99, ms |
+| Build | Data segments | KB that the log thread dirtied | Wake-ups | Log thread, µs | All threads, µs | Ack p50, p99, ms |
 |---|---|---|---|---|---|---|
-| Before | 5.98 | 7.8 | 6.4 | 219 | 1,620 | 17, 62 |
-| The linger follows the utilization | 1.79 | Lost | 2.9 | 116 | (1,435) | (43, 166) |
-| And clock rounds, heartbeat replies and marks share packets | 1.38 | 4.3 | 2.8 | 116 | (1,453) | (36, 80) |
-| **And a period's entries share a sync** | **1.33** | **2.5** | **2.6** | **63** | **1,187** | **29, 55** |
+| Before | 5.98 | 154 | 6.4 | 219 | 1,620 | 17, 62 |
+| The linger follows the utilization | 1.79 | 45 | 2.9 | 116 | (1,435) | (43, 166) |
+| And clock rounds, heartbeat replies and marks share packets | 1.38 | 47 | 2.8 | 116 | (1,453) | (36, 80) |
+| **And a period's entries share a sync** | **1.33** | **29** | **2.6** | **63** | **1,187** | **29, 55** |
 
 The two middle runs met more competition for the machine, so only their counts compare. Another run of the last build had 1.40 segments, 1,149 µs and a p99 of 48 ms.
 
@@ -61,6 +61,12 @@ f11fca70 waited for a fixed part of each period, and [gained 3%](send-cost.md#no
 On three nodes of two cores at 12,000 `long` sends/s, all changes together gained no CPU: 195 µs before and after, with ack p99 32 and 36 ms, and send-to-handler p99 98 and 93 ms.
 Data segments fell from 0.39 to 0.32 a send, and the log thread's writes by 8%. The linger there was already 8 ms, and the commits of busy runs, which skip it, probably cause the other syncs.
 
+### Ten steps beside a light load
+
+Three cold nodes of two cores had 200 sends/s each, and ten runs of ten steps a second in all. From the send to the result took 78 ms at p50, against 54 before the changes. I had counted only the send's linger.
+But a long poll resumes after the turn that closes its run, so its answer lingered too. It now leaves in a partial turn, and another run had 36 ms. That run also lingered less (ack p50 10 ms instead of 22), so the two
+do not isolate the gain. With 200 such runs a second and no other load, the median was 23 ms, against 40 before. These are single runs on a shared disk. **The limit of 40 ms was not checked on an idle machine.**
+
 ## 48 nodes
 
 `scripts/bench-light --warmup 25s` with `DURATION_SECONDS=12`, on an idle VM of 32 cores, with AOT caches and both compilers. The builds alternated. No answer was wrong.
@@ -87,5 +93,5 @@ Sharing the heartbeats' packets would save a fifth of the segments, but clock sa
 
 - **The commands themselves.** The loop takes 700 to 850 µs for a send's 2.1 commands, against about 90 µs on a warm, busy node. Its profile is flat: applying entries is 26%, reading clients' frames 10%, writing
   to sockets 4%, and waiting 6%. At this rate the optimizing compiler needs many minutes, and each period starts with cold caches.
-- **Checkpoints** take 110 to 130 µs on the store thread, for 30 small writes a second, each with a sync.
-- **Clients.** Each client with an answer gets a packet in each period. Eight generators instead of one would add about 0.6 segments to a send.
+- **Checkpoints** take 110 to 130 µs on the store thread, for 30 small writes a second, each with a sync. Small ones have since become rarer, which left 74 µs.
+- **Clients.** Each client with an answer gets a packet in each period. Eight generators instead of one would add about 0.6 segments to a send, by calculation.
