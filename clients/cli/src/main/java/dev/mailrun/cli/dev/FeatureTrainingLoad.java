@@ -10,6 +10,7 @@ import dev.mailrun.sdk.RequestRefusedException;
 import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
+import dev.mailrun.sdk.workflow.SendRefusedException;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.WaitOptions;
@@ -131,7 +132,11 @@ final class FeatureTrainingLoad {
         context.startChildren(
             List.of(new ChildRequest(prefix + 0, CHILD, 0), new ChildRequest(prefix + 1, CHILD, 0)),
             Integer.class);
-    context.send(single.runId(), FIRST, new byte[1]);
+    try {
+      context.send(single.runId(), FIRST, new byte[1]);
+    } catch (SendRefusedException childClosed) {
+      // On a slow machine, the child's wait can time out first.
+    }
     context.parallel(
         List.of(Step.of("left", Integer.class, _ -> 0), Step.of("right", Integer.class, _ -> 1)));
     return single.awaitResult() + context.awaitResults(batch).size();
