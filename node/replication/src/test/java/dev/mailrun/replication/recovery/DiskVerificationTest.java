@@ -229,6 +229,8 @@ class DiskVerificationTest {
     rebootSecondWith(new DiskVerification(Duration.ofSeconds(6), true));
     assertThat(cluster.tryWrite(5_900)).isFalse();
     assertThat(cluster.tryWrite(1_100)).isTrue();
+    // An answer that is in transit at the reboot would acknowledge one of those commands.
+    cluster.runFor(100);
 
     rebootSecondWith(DiskVerification.NEVER);
     verifyWait();
