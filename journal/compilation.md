@@ -77,3 +77,5 @@ seconds is due to the cold workers and generator is unknown. JDK 25 cannot store
 
 `make build` on 32 cores takes 68 s, against 66 or 67 s before and 56 s for 0.3.0; in each pair the earlier commit also downloaded the dependencies. A training of 20 s took 73 s on four busy cores.
 A slow machine trains fewer methods. Neither reads from disk nor backups are in the training.
+
+[cold-nodes.md](cold-nodes.md) continues this with traffic that the cache was not trained on.
