@@ -115,9 +115,9 @@ public final class Partitions implements StateMachine.Factory {
     return commandCount;
   }
 
-  /** Like {@link #getCommandCount()}, without those of timeouts, which follow from no client's. */
+  /** Like {@link #getCommandCount()}, without the expiries, which follow from no client's. */
   public long estimateLiveCommandCount() {
-    return commandCount - scheduler.estimateTimeoutCommandCount();
+    return commandCount - scheduler.getTimeoutCount();
   }
 
   /** Returns the number of commands that this node has proposed since it started. */

@@ -116,9 +116,8 @@ public final class Scheduler {
     return deferrals;
   }
 
-  /** Returns about how many commands timeouts have caused: an expiry and a commit for each. */
-  long estimateTimeoutCommandCount() {
-    return 2 * timeoutCount;
+  long getTimeoutCount() {
+    return timeoutCount;
   }
 
   WorkBudget getBudget() {
