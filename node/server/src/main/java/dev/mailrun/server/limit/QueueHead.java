@@ -31,7 +31,7 @@ public final class QueueHead {
 
   private final int firstSlot;
 
-  /** Whether {@link #slots} covers the entries from before this object. */
+  /** Whether {@link #slots} covers the stored entries, or will once the running scan has ended. */
   private boolean isDiscovered;
 
   private int capacity;
@@ -67,10 +67,11 @@ public final class QueueHead {
     }
   }
 
-  /** Yields every entry of the queue again. */
+  /** Yields every entry of the queue again, also those that an earlier object has yielded. */
   public void rescanIndex() {
     buffer.clear();
     end = QueuedRun.FIRST;
+    isDiscovered = false;
   }
 
   /** Returns the known entries from the oldest. Removing one from the result yields it. */
@@ -131,6 +132,7 @@ public final class QueueHead {
     if (isDiscovered) {
       readOldest(first);
     } else {
+      isDiscovered = true;
       leadership
           .getDiscovery(Table.LIMITED)
           .findFirstEntries(
@@ -139,7 +141,6 @@ public final class QueueHead {
   }
 
   private void readOldest(QueuedRun first) {
-    isDiscovered = true;
     int[] usedSlots = listSlots();
     // One entry more than fits marks the new end.
     int maxCount = capacity + 1;
