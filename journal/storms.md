@@ -62,6 +62,17 @@ Scheduling classes were switched every 3 s of one storm on the shared machine. N
 | `SCHED_IDLE` for flushes and the optimizing compiler | 10 to 11% |
 | Both, and `SCHED_IDLE` for the store. Checkpoints then limit the storm | 5 to 9% |
 
+**It is not shown that a storm is as fast as in 0.3.0.** These are the only complete storms of the last builds: 400,000 beside 12,000 sends a second,
+one run each, on the shared machine. Only 0.3.0 had its AOT cache, and it met the lowest load.
+
+| Build | Load average | All recorded; all handled, s | Live ack p50, p99, ms |
+|---|---|---|---|
+| 0.3.0 | 35 to 73 | 18.9; 18.9 | 19, 54 |
+| 2dfb3e39, whose linger ignores both commands of a timeout | 73 to 116 | 22.4; 26.5 | 31, 91 |
+| 19c3ac30, whose linger ignores the expiry | 35 to 53 | 24.2; 26.9 | 30, 78 |
+
+In both later builds, tasks fell behind their expiries, which costs each such run another write and read. The workers shared their cores, and I did not find the cause.
+
 ## The cost of archiving
 
 I did not postpone archiving or merging. A closed run that waits as a mutable record is written once more, and a postponed merge costs the same later.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1846202 (overload/03). Promise: background work uses the capacity that live traffic leaves.
 
-Status: fixed
+Status: the cause is fixed; the time of 0.3.0 is not shown to be regained
 
 ## How it showed
 
