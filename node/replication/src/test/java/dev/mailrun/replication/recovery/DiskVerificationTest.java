@@ -137,13 +137,23 @@ class DiskVerificationTest {
     assertThat(cluster.tryWrite(1_100)).isTrue();
   }
 
-  @Test
-  void confirmationOfRemountsChangesNoCopiedLostOrVerifyingDisk() {
+  /**
+   * Only its state file reveals the rollback of the second node, and that is synced each second.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationOfRemountsChangesNoCopiedLostOrVerifyingDisk(boolean keepsUnsyncedState) {
     TestNode.Backup image = second.copyBlocks();
     cluster.write(5);
-    // Only its state file reveals the rollback of the second node, and that is synced each second.
-    cluster.runFor(1_200);
-    cluster.nodes.forEach(TestNode::losePower);
+    if (keepsUnsyncedState) {
+      second.kill();
+    } else {
+      cluster.runFor(1_200);
+      second.kill();
+      second.stateDisk.losePower(() -> 0);
+    }
+    first.losePower();
+    third.losePower();
     first.replaceVolume(first.copyFiles());
     second.replaceVolume(image);
     cluster.nodes.forEach(TestNode::start);
@@ -229,10 +239,12 @@ class DiskVerificationTest {
     rebootSecondWith(new DiskVerification(Duration.ofSeconds(6), true));
     assertThat(cluster.tryWrite(5_900)).isFalse();
     assertThat(cluster.tryWrite(1_100)).isTrue();
-    // An answer that is in transit at the reboot would acknowledge one of those commands.
-    cluster.runFor(100);
 
-    rebootSecondWith(DiskVerification.NEVER);
+    cluster.settings = cluster.settings.withDiskVerification(DiskVerification.NEVER);
+    second.losePower();
+    // Delivers the answers that left before the power loss. The other commands stay in flight.
+    cluster.runFor(5);
+    second.start();
     verifyWait();
   }
 

@@ -116,8 +116,19 @@ class WorkBudgetTest {
     assertThat(maxLogQueueMillis).isLessThan(3.0 * (baseMillis + 8));
 
     hasBacklog = false;
-    runTurns(2_000);
+    runTurns(1_000);
     assertThat(budget.getRate()).isEqualTo(WorkBudget.INITIAL_RATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 50, 250})
+  void minimumRateHoldsFromTheFirstTurn(int turnMillis) {
+    int tokenCount = 0;
+    while (nowMillis < 10_000) {
+      tokenCount += runStalledTurn(turnMillis, Long.MAX_VALUE);
+    }
+
+    assertThat(tokenCount / 10.0).isBetween(WorkBudget.MIN_RATE, 1.1 * WorkBudget.MIN_RATE);
   }
 
   @ParameterizedTest
@@ -125,13 +136,8 @@ class WorkBudgetTest {
   void minimumRateHoldsWhileTurnsAreSlow(int turnMillis) {
     int tokenCount = 0;
     while (nowMillis < 15_000) {
-      nowMillis += turnMillis;
-      long nowNanos = MILLISECONDS.toNanos(nowMillis);
-      budget.recordCheckpointInFlight(nowNanos);
-      budget.beginTurn(nowNanos);
-      int takenCount = takeAllTokens();
+      int takenCount = runStalledTurn(turnMillis, MILLISECONDS.toNanos(nowMillis + turnMillis));
       tokenCount += nowMillis > 5_000 ? takenCount : 0;
-      budget.recordEntry(0, nowNanos, nowNanos);
     }
 
     assertThat(tokenCount / 10.0).isCloseTo(WorkBudget.MIN_RATE, withinPercentage(1));
@@ -195,6 +201,17 @@ class WorkBudgetTest {
     hasBacklog = true;
     runTurns(5_000);
     assertThat(budget.getRate()).isGreaterThan(WorkBudget.INITIAL_RATE);
+  }
+
+  /** Returns the tokens of a turn in which a checkpoint has waited for {@code checkpointNanos}. */
+  private int runStalledTurn(int turnMillis, long checkpointNanos) {
+    nowMillis += turnMillis;
+    long nowNanos = MILLISECONDS.toNanos(nowMillis);
+    budget.recordCheckpointInFlight(checkpointNanos);
+    budget.beginTurn(nowNanos);
+    int tokenCount = takeAllTokens();
+    budget.recordEntry(0, nowNanos, nowNanos);
+    return tokenCount;
   }
 
   private int takeAllTokens() {
