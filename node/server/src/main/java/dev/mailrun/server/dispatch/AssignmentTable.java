@@ -575,6 +575,9 @@ final class AssignmentTable {
     if (next == State.COMMITTING || assignment.getState() == State.COMMITTING) {
       getPool(assignment).addCommittingTasks(next == State.COMMITTING ? 1 : -1);
     }
+    if (next == State.COMMITTING && !assignment.hasSubmittedCommand()) {
+      getPool(assignment).recordFirstCommit();
+    }
     assignment.transitionTo(next);
     updateEvictability(assignment);
     if (next == State.ENDED) {

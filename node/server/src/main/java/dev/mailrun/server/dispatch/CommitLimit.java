@@ -33,7 +33,10 @@ final class CommitLimit {
   private long periodStartNanos;
   private long periodStartBusyNanos;
   private int answerCount;
-  private int taskCount;
+
+  /** The tasks of this period, less the first commits that have arrived in it. */
+  private int uncommittedTaskCount;
+
   private boolean hasHeldTask;
   private boolean hasHeldTaskInLastPeriod;
 
@@ -54,7 +57,8 @@ final class CommitLimit {
   boolean canStartTask(int ownCount) {
     double limit = Math.max(meanAnswerCount, MIN_LIMIT);
     // A task commits a little later, so all held tasks would otherwise start at once.
-    int expectedCount = queuedCount + (hasHeldTask || hasHeldTaskInLastPeriod ? taskCount : 0);
+    int expectedCount =
+        queuedCount + (hasHeldTask || hasHeldTaskInLastPeriod ? uncommittedTaskCount : 0);
     boolean canStart =
         expectedCount < limit
             || meanUtilization < SATURATED_UTILIZATION
@@ -69,8 +73,13 @@ final class CommitLimit {
   }
 
   void recordTask() {
-    taskCount++;
+    uncommittedTaskCount++;
     unusedAnswerCount = Math.max(unusedAnswerCount - ANSWERS_PER_TASK, 0);
+  }
+
+  /** Notes that {@link #recordCommit} has counted the first commit of a task. */
+  void recordFirstCommit() {
+    uncommittedTaskCount = Math.max(uncommittedTaskCount - 1, 0);
   }
 
   void recordCommit() {
@@ -97,7 +106,7 @@ final class CommitLimit {
       periodStartNanos = nowNanos;
       periodStartBusyNanos = busyNanos;
       answerCount = 0;
-      taskCount = 0;
+      uncommittedTaskCount = 0;
       hasHeldTaskInLastPeriod = hasHeldTask;
       hasHeldTask = false;
     }

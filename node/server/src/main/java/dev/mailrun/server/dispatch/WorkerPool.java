@@ -165,6 +165,10 @@ final class WorkerPool {
     }
   }
 
+  void recordFirstCommit() {
+    commitLimit.recordFirstCommit();
+  }
+
   void removeAssignment(Assignment assignment) {
     assignmentCount--;
     addAssignmentBytes(-TaskMemory.computeAssignmentBytes(assignment.runId));

@@ -80,6 +80,25 @@ class CommitLimitTest {
   }
 
   @Test
+  void promptlyAnsweredTasksAreNotLimitedAfterAHold() {
+    CommitLimit limit = createFullLimit(0);
+    assertThat(limit.canStartTask(QUEUED_COUNT)).isFalse();
+    for (int count = 0; count < QUEUED_COUNT; count++) {
+      limit.recordAnswer();
+    }
+
+    int taskCount = 0;
+    for (; taskCount < 10 * QUEUED_COUNT && limit.canStartTask(QUEUED_COUNT); taskCount++) {
+      limit.recordTask();
+      limit.recordCommit();
+      limit.recordFirstCommit();
+      limit.recordAnswer();
+    }
+
+    assertThat(taskCount).isEqualTo(10 * QUEUED_COUNT);
+  }
+
+  @Test
   void fastNodeMayQueueTheCommitsOfOnePeriod() {
     CommitLimit limit = createFullLimit(21 * QUEUED_COUNT);
 
