@@ -76,7 +76,7 @@ A driver replayed recorded tasks with several builds in one JVM, in alternating 
 | Appending a commit to a history decodes no block | 5b8f2ff7 | While workers lagged, the loop decoded whole histories for 29 of 500 µs, and retained them for the collector |
 | A task names its unread events, so the handler blocks and is not replayed again | 5b8f2ff7, 3c00bcb8 | In that profile, about 60% of the history was replayed twice. Not timed by itself; without a backlog I estimate 2 to 4% |
 | A complete record bypasses Jackson's argument buffer | 9a9bef93, 83ee1bd3 | 465 to 426 KB a replay, and 3 to 6% of its time |
-| Payloads are decoded inside their block; booleans and integers need no parser; a page finds the entries of its current block without a search | 5741408a | 426 to 337 KB, and 6 to 7% |
+| Payloads are decoded inside their block; booleans and integers need no parser; a page finds the entries of its current block without a search | 5741408a | 426 to 337 KB, and 6 to 7%. The first of the three was undone, see below |
 | An announcement finds its step by binary search | 309315b3 | A replay of 5,001 parallel at-most-once steps was quadratic, which was three quarters of the loop's time in `QuotaParkingTest` |
 
 | Other shapes, c153bd4e against 5741408a | KB a task | Fastest slice, µs |
@@ -90,7 +90,10 @@ A driver replayed recorded tasks with several builds in one JVM, in alternating 
 | Records with times, decimals and enums | 124 to 118 | 110 to 99 |
 
 The first hint was one flag for any unread event. A run that never reads some name would then have blocked at every wait, and bypassed
-[the admission of the cache](traffic-mixes.md). A payload is still copied for a mapper with `INCLUDE_SOURCE_IN_LOCATION`, whose deserializers can see the array.
+[the admission of the cache](traffic-mixes.md).
+
+**Payloads are copied out of their block again,** because [some Jackson releases read past a range](bugs/replay-reads-past-utf16-event.md). All figures of this entry for 5741408a and 619b7a20
+include the decoding in place, so they overstate what remains. A replay now allocates each payload once more. I did not measure the three parts of that commit separately, or the result without the first.
 
 ## Tried without gain, or not built
 

@@ -13,7 +13,6 @@ import dev.mailrun.sdk.internal.codec.StrictJson;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import java.io.IOException;
 import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -77,16 +76,15 @@ public final class JacksonCodec extends VersionedCodec {
 
   @Override
   public @Nullable Object decode(EncodedValue value, Type type) throws IOException {
-    return decodeJson(ByteBuffer.wrap(value.getSharedBytes()), type, false);
+    return decodeJson(value.getSharedBytes(), type, false);
   }
 
   @Override
   public @Nullable Object decodeRecorded(EncodedValue value, Type type) throws IOException {
-    return decodeJson(ByteBuffer.wrap(value.getSharedBytes()), type, true);
+    return decodeJson(value.getSharedBytes(), type, true);
   }
 
-  @Override
-  protected @Nullable Object decodeJson(ByteBuffer json, Type type, boolean isRecorded)
+  private @Nullable Object decodeJson(byte[] json, Type type, boolean isRecorded)
       throws IOException {
     var rules = (JacksonCodec) selectDecoder();
     Object literal = equals(DEFAULT) ? Literals.tryDecode(json, type) : null;
@@ -97,7 +95,7 @@ public final class JacksonCodec extends VersionedCodec {
         isRecorded
             ? rules.recordedValueReaders.computeIfAbsent(type, rules::createRecordedReader)
             : rules.readers.computeIfAbsent(type, rules::createReader),
-        json.hasRemaining() ? json : ByteBuffer.wrap(JSON_NULL));
+        json.length == 0 ? JSON_NULL : json);
   }
 
   private ObjectReader createRecordedReader(Type type) {
@@ -123,9 +121,9 @@ public final class JacksonCodec extends VersionedCodec {
     return mapper.writeValueAsBytes(value);
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps an array from its index 0.
-  private @Nullable Object readJson(ObjectReader reader, ByteBuffer json) throws IOException {
-    try (JsonParser parser = reader.createParser(json.array(), json.position(), json.remaining())) {
+  /** {@code json} is a whole array, because Jackson 2.21.4 reads past a range with UTF-16. */
+  private @Nullable Object readJson(ObjectReader reader, byte[] json) throws IOException {
+    try (JsonParser parser = reader.createParser(json)) {
       Object decoded = reader.readValue(parser);
       if (isStrict) {
         StrictJson.refuseTrailingTokens(parser);

@@ -3,7 +3,6 @@ package dev.mailrun.sdk.internal.codec;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +30,12 @@ public final class Literals {
   }
 
   /** Returns null unless {@link #tryEncode} writes {@code json} for a value of {@code type}. */
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps an array from its index 0.
-  public static @Nullable Object tryDecode(ByteBuffer json, Type type) {
-    Function<String, Object> parser = json.remaining() > MAX_LENGTH ? null : PARSERS.get(type);
+  public static @Nullable Object tryDecode(byte[] json, Type type) {
+    Function<String, Object> parser = json.length > MAX_LENGTH ? null : PARSERS.get(type);
     if (parser == null) {
       return null;
     }
-    String text = new String(json.array(), json.position(), json.remaining(), ISO_8859_1);
+    String text = new String(json, ISO_8859_1);
     try {
       Object value = parser.apply(text);
       return value.toString().equals(text) ? value : null;

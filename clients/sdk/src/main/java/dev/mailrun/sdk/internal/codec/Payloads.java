@@ -2,7 +2,6 @@ package dev.mailrun.sdk.internal.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.mailrun.protocol.ByteStrings;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.JacksonCodec;
@@ -130,14 +129,11 @@ public final class Payloads {
     if (type == Void.class) {
       return null;
     }
+    EncodedValue value = toEncodedValue(payload);
     if (type == EncodedValue.class) {
-      return (T) toEncodedValue(payload);
+      return (T) value;
     }
     try {
-      if (codec instanceof VersionedCodec jackson && !jackson.exposesSource()) {
-        return (T) jackson.decodeJson(ByteStrings.viewBytes(payload.getData()), type, isRecorded);
-      }
-      EncodedValue value = toEncodedValue(payload);
       return (T) (isRecorded ? codec.decodeRecorded(value, type) : codec.decode(value, type));
     } catch (IOException | RuntimeException e) {
       throw e instanceof ForeignFailure foreign

@@ -1,11 +1,7 @@
 package dev.mailrun.sdk.internal.codec;
 
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mailrun.sdk.PayloadCodec;
-import java.io.IOException;
-import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +23,6 @@ public abstract class VersionedCodec implements PayloadCodec {
 
   /** Creates a codec of the same class with {@code otherMapper}. */
   protected abstract VersionedCodec withMapper(ObjectMapper otherMapper);
-
-  /** Decodes the remaining bytes of {@code json}, which wraps an array that must not change. */
-  protected abstract @Nullable Object decodeJson(ByteBuffer json, Type type, boolean isRecorded)
-      throws IOException;
-
-  /** Returns whether a deserializer can get the whole array that a value is decoded from. */
-  final boolean exposesSource() {
-    return mapper.isEnabled(StreamReadFeature.INCLUDE_SOURCE_IN_LOCATION);
-  }
 
   /** Returns this codec, or its copy with the {@link ThreadRules}. */
   protected final VersionedCodec selectCopy() {
