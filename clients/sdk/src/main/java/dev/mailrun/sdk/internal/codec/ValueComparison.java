@@ -1,6 +1,7 @@
 package dev.mailrun.sdk.internal.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.node.NullNode;
@@ -84,6 +85,9 @@ public final class ValueComparison {
 
   /** The class as which a transferred value was decoded, with bounds as its type arguments. */
   private Class<?> decodedClass = Object.class;
+
+  /** The {@linkplain ElementTypes element type} of the transferred value or the innermost field. */
+  private @Nullable JavaType elementType;
 
   private enum Mode {
     /** The copy was decoded as the declared type of the value. */
@@ -199,7 +203,7 @@ public final class ValueComparison {
           expected instanceof BigDecimal
               && actual instanceof Number
               && mode == Mode.TRANSFERRED
-              && decodedClass.getTypeParameters().length == 0;
+              && !ElementTypes.isDeclaredByReader(elementType);
       return mode == Mode.TRANSFERRED && expected != null && !losesDecimal && isUntypedCopy(actual)
           ? compareWithOwnCopy(expected)
           : " changes from " + describeClass(expected) + " to " + describeClass(actual);
@@ -295,10 +299,13 @@ public final class ValueComparison {
       return null;
     }
     Class<?> outerClass = decodedClass;
+    JavaType outerType = elementType;
     decodedClass = value.getClass();
+    elementType = ElementTypes.resolveSentClass(decodedClass);
     String difference =
         copy != null && copy.getClass() == value.getClass() ? compare(value, copy) : null;
     decodedClass = outerClass;
+    elementType = outerType;
     return difference;
   }
 
@@ -449,6 +456,7 @@ public final class ValueComparison {
     Duration outerPrecision = precision;
     PropertyMapping outerProperty = enclosingProperty;
     Class<?> outerClass = decodedClass;
+    JavaType outerType = elementType;
     try {
       for (Field field : listComparedFields(expected.getClass())) {
         if ((isHashCodeCache(field, expected)
@@ -459,6 +467,7 @@ public final class ValueComparison {
         }
         // No type variable reaches a field of a plain class.
         decodedClass = field.getGenericType() instanceof Class ? Object.class : outerClass;
+        elementType = ElementTypes.resolveField(outerType, expected.getClass(), field);
         String difference = compareField(field, expected, actual);
         if (difference != null && !mayOmitField(field, outerProperty, expected, actual)) {
           // Later pairs may have assumed that this one is equal, and a set tries other matches.
@@ -477,6 +486,7 @@ public final class ValueComparison {
       precision = outerPrecision;
       enclosingProperty = outerProperty;
       decodedClass = outerClass;
+      elementType = outerType;
     }
   }
 
