@@ -51,6 +51,10 @@ final class CommitBuffer {
   private int undecodableBytes;
   private boolean hasUnrecordedStep;
   private boolean hasStrictHost;
+
+  /** The last position at which the strict host has used the lenient rules, or -1. */
+  private int lenientPosition = -1;
+
   private @Nullable Payload statusValue;
 
   /** The number of buffered entries that precede {@link #statusValue}. */
@@ -83,6 +87,7 @@ final class CommitBuffer {
     this.unrecordedKeyScheme = null;
     this.unrecordedCodec = null;
     this.hasStrictHost = previous.hasStrictHost;
+    this.lenientPosition = previous.lenientPosition;
   }
 
   /** Returns commits that can follow those of this buffer, which stays unchanged. */
@@ -117,6 +122,11 @@ final class CommitBuffer {
 
   void markStrictHost() {
     hasStrictHost = true;
+  }
+
+  /** A commit at {@code position} must leave those rules to later replays, so it is not strict. */
+  void markLenientRules(int position) {
+    lenientPosition = position;
   }
 
   void markStepStarted() {
@@ -260,7 +270,7 @@ final class CommitBuffer {
     if (unrecordedKeyScheme != null) {
       commit.setKeyScheme(unrecordedKeyScheme);
     }
-    if (hasStrictHost) {
+    if (hasStrictHost && commit.getPosition() > lenientPosition) {
       commit.setHasStrictHost(true);
     }
     if (unrecordedCodec != null) {

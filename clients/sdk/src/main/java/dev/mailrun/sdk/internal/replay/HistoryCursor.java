@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_LOOP;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_SCOPE;
 
+import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
@@ -112,6 +113,20 @@ final class HistoryCursor implements ScopedState {
     if (getTask().getStateMachineVersion() >= 5) {
       buffer.markStrictHost();
     }
+  }
+
+  /**
+   * Returns whether the host may use the lenient rules at this position, and notes that it does.
+   */
+  boolean requestLenientRules() {
+    CodecRecord codec = getTask().getCodec();
+    boolean hasStrictWriter =
+        codec.hasStrictHostPosition() && position >= codec.getStrictHostPosition();
+    if (hasStrictWriter || !isReplaying()) {
+      return false;
+    }
+    buffer.markLenientRules(position);
+    return true;
   }
 
   Task getTask() {

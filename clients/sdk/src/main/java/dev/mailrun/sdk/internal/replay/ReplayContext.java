@@ -1,7 +1,6 @@
 package dev.mailrun.sdk.internal.replay;
 
 import dev.mailrun.protocol.CloseMailboxEntry;
-import dev.mailrun.protocol.CodecRecord;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyOperation;
 import dev.mailrun.protocol.Limits;
@@ -369,10 +368,7 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
 
   @Override
   public boolean allowsLenientRules() {
-    CodecRecord codec = cursor.getTask().getCodec();
-    boolean hasStrictWriter =
-        codec.hasStrictHostPosition() && cursor.getPosition() >= codec.getStrictHostPosition();
-    return gate.isUnwinding() || (cursor.isReplaying() && !hasStrictWriter);
+    return gate.isUnwinding() || cursor.requestLenientRules();
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.Request;
@@ -82,6 +83,9 @@ final class EngineNode implements Network, KeyValueReader {
 
   /** Makes each task follow a lost task of another build. */
   boolean reportsEarlierBuilds;
+
+  /** Gives each task a permit, as if an earlier task had reached a step with a limit. */
+  boolean attachesPermits;
 
   /** Makes the node end the task after the next commit whose last entry is a marker. */
   boolean endsTaskAtNextMarkerCommit;
@@ -207,6 +211,9 @@ final class EngineNode implements Network, KeyValueReader {
     link.runIdsByToken.put(token, run.getRunId());
     if (task.hasVersionConstraints()) {
       task.getVersionConstraintsBuilder().setIsSameBuild(deploymentCount == 1);
+    }
+    if (attachesPermits) {
+      task.setPermit(Permit.getDefaultInstance());
     }
     return task.setToken(token)
         .setStateMachineVersion(stateMachineVersion)
