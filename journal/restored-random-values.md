@@ -28,8 +28,22 @@ A value derives from the seed, the generation and the number of earlier draws. T
 A replay skips scopes, so their records hold the count. After a record without one, from a worker of 0.4.0 or a task without a seed, the count restarts at that record's position.
 The first attempt kept the old count there, and repeated values.
 
-A reset changes the generation, and so the values. A fork keeps the secret, so it draws the values of its original, as it uses the same idempotency keys.
+## Resets
+
+At first a value derived from the task's generation, which counts resets. So [a resume after the backup changed all later values](bugs/backup-resume-changes-random-values.md).
+
+| Option | Result |
+|---|---|
+| Ignore resets, as the keys of steps do | Not built. 0.4.0 promises new values after a reset. A discarded UUID would return, perhaps for another purpose or as the ID of a child that exists |
+| Derive from the number of the last reset that discarded a draw | Not built. That number also counts earlier resumes, which a restored run need not repeat |
+| Change only the discarded draws | Not built. The node does not know their indexes, and a run would store a range for each reset |
+| **Count the resets of the generation that discard a draw, and derive the seed from the count** | Chosen. Other resets change nothing, and neither does any reset of an earlier generation |
+
+One case remains, and no rule that gives new values can remove it. After the backup, a run draws `a`, a reset discards it, and the run draws `b`. The restored run has the same state as the original
+before `a`, so it draws `a`. It gets `b` only if the operator repeats the reset.
+
+A fork keeps the secret, so it draws the values of its original, as it uses the same idempotency keys.
 
 ## Cost
 
-Each task costs the leader one SHA-256 block, which took 0.20 to 0.27 µs of CPU in a loop on a shared machine, and has 19 more bytes. Each record of a scope has 3 more. No run record grows.
+Each task costs the leader one SHA-256 block, which took 0.20 to 0.27 µs of CPU in a loop on a shared machine, and has 19 more bytes. Each record of a scope has 3 more. Only the record of a run whose reset has discarded a draw grows, by 3 bytes.

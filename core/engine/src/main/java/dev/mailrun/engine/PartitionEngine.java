@@ -22,6 +22,7 @@ import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.parking.RunnableTime;
+import dev.mailrun.engine.random.DiscardedDraws;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.restore.BackupExporter;
@@ -332,7 +333,7 @@ public final class PartitionEngine {
     }
     ByteString secret = getPolicy().getRandomSecret();
     if (!secret.isEmpty()) {
-      task.setRandomSeed(randomSeeds.deriveSeed(secret, task.getInstanceId(), run.runId));
+      task.setRandomSeed(DiscardedDraws.deriveSeed(randomSeeds, secret, run));
     }
     return task.setInheritsPositionKeys(KeySchemes.inheritsPositionKeys(run, state.getContext()))
         .setStateMachineVersion(state.getContext().policy().getStateMachineVersion());

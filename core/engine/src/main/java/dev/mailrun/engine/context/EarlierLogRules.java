@@ -163,6 +163,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a run counts the resets that discard a random value. */
+  default boolean countsDiscardedDraws() {
+    return true;
+  }
+
   /** Returns whether only a reset after a forward changes the ID of the next follow-up run. */
   default boolean numbersFollowUpRuns() {
     return true;

@@ -24,6 +24,7 @@ import dev.mailrun.engine.keyscheme.KeySchemes;
 import dev.mailrun.engine.label.Labels;
 import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.engine.parking.Parking;
+import dev.mailrun.engine.random.DiscardedDraws;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.reply.Replies;
@@ -168,6 +169,7 @@ public final class Lifecycle {
     context.upgrader().recoverLastRead(run, context);
     KeySchemes.recordContinueAsNew(run, context);
     Replies.recordContinueAsNew(run, now);
+    DiscardedDraws.recordContinueAsNew(run);
     if (context.rules().discardsObsoleteOutcomes()) {
       Children.recordContinueAsNew(run);
     }

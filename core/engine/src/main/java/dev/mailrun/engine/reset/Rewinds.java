@@ -11,6 +11,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.format.StoredReset;
 import dev.mailrun.engine.history.DiscardedEntries;
 import dev.mailrun.engine.keyscheme.KeySchemes;
+import dev.mailrun.engine.random.DiscardedDraws;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.Scopes;
 import dev.mailrun.engine.wait.EventDeadlines;
@@ -36,6 +37,7 @@ final class Rewinds {
     // A replay passes the retained steps, so what preceded or accompanied them stands.
     int retainedCount = group == null ? 0 : group.endPosition() - plan.getPosition();
     ResetVersions.recordReset(run, plan, request, context);
+    DiscardedDraws.recordReset(run, discarded, context);
     PriorStates.restoreLabels(run, record.getPriorState());
     record.clearPriorState();
     PriorStates.removeStatusValue(run, plan.getPosition() + retainedCount);

@@ -144,6 +144,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean countsDiscardedDraws() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean numbersFollowUpRuns() {
     return version >= 5;
   }

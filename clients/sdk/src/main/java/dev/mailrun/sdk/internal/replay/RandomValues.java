@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 /**
  * Records the random values of one history. A new value derives from the run's secret seed and the
  * number of earlier draws. So a restored run draws the values that it drew after the backup, and
- * its children keep their idempotency keys. A reset changes the values.
+ * its children keep their idempotency keys. The node changes the seed if a reset discards a draw.
  */
 final class RandomValues implements ScopedState {
   private final HistoryCursor cursor;
@@ -45,7 +45,9 @@ final class RandomValues implements ScopedState {
     ByteString value =
         new RandomSeeds()
             .deriveSeed(
-                task.getRandomSeed(), task.getGeneration(), countStartPosition + "/" + drawCount);
+                task.getRandomSeed(),
+                task.getGeneration() - task.getResetCount(),
+                countStartPosition + "/" + drawCount);
     return value.asReadOnlyByteBuffer().getLong();
   }
 

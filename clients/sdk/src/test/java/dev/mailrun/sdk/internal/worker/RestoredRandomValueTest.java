@@ -3,14 +3,21 @@ package dev.mailrun.sdk.internal.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Loop;
+import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.Workflow;
+import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +49,57 @@ final class RestoredRandomValueTest {
   @ValueSource(ints = {1, 2, 3})
   void noUuidRepeatsAfterARecordWithoutACount(int unseededEventNumber) {
     assertThat(drawUuids("secret", unseededEventNumber, 0, 0)).hasSize(DRAW_COUNT);
+  }
+
+  @Test
+  void resetThatDiscardsNoDrawKeepsLaterUuids() {
+    assertThat(drawAcrossFailure(true, WorkerHarness::resume))
+        .hasSize(3)
+        .isEqualTo(drawAcrossFailure(false, harness -> {}));
+  }
+
+  @Test
+  void resetThatDiscardsADrawRepeatsNoUuidAndKeepsThoseOfTheNextGeneration() {
+    List<UUID> original = drawAcrossFailure(false, harness -> {});
+
+    List<UUID> drawn =
+        drawAcrossFailure(
+            true, harness -> harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true)));
+
+    assertThat(drawn).hasSize(4).startsWith(original.getFirst()).endsWith(original.getLast());
+    assertThat(drawn.subList(1, 3)).doesNotContainAnyElementsOf(original);
+  }
+
+  /** Returns the distinct UUIDs from before and after a step, and from the next generation. */
+  private static List<UUID> drawAcrossFailure(boolean failsOnce, Consumer<WorkerHarness> repair) {
+    Set<UUID> drawn = Collections.synchronizedSet(new LinkedHashSet<>());
+    var isOutage = new AtomicBoolean(failsOnce);
+    Workflow<Integer, Integer> handler =
+        (context, generation) -> {
+          drawn.add(context.randomUuid());
+          if (generation == 1) {
+            return 0;
+          }
+          context.step(
+              "validate",
+              step -> {
+                if (isOutage.getAndSet(false)) {
+                  throw new TerminalException("unavailable");
+                }
+              });
+          drawn.add(context.randomUuid());
+          return context.continueAsNew(1);
+        };
+    try (var harness = new WorkerHarness(true)) {
+      setSecret(harness, "secret");
+      harness.deployAll(
+          WorkflowDefinition.of(WorkerHarness.WORKFLOW, Integer.class, handler).parkOnFailure());
+      harness.submitStart(WorkerHarness.RUN_ID, 0);
+      harness.waitUntilIdle();
+      repair.accept(harness);
+      assertThat(harness.getResultJson()).isEqualTo("0");
+    }
+    return List.copyOf(drawn);
   }
 
   private static Set<UUID> drawUuids(

@@ -1,0 +1,2 @@
+/** Derives the seed from which the workers of a run draw its random values. */
+package dev.mailrun.engine.random;
