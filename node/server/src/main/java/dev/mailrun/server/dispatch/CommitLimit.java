@@ -61,11 +61,15 @@ final class CommitLimit {
         queuedCount + (hasHeldTask || hasHeldTaskInLastPeriod ? uncommittedTaskCount : 0);
     boolean canStart =
         expectedCount < limit
-            || meanUtilization < SATURATED_UTILIZATION
+            || !isSaturated()
             || (double) ownCount * workflowCount < limit
             || unusedAnswerCount >= ANSWERS_PER_TASK;
     hasHeldTask |= !canStart;
     return canStart;
+  }
+
+  boolean isSaturated() {
+    return meanUtilization >= SATURATED_UTILIZATION;
   }
 
   boolean isHoldingTasks() {

@@ -152,7 +152,8 @@ public final class Dispatcher {
   /**
    * Returns how many live runs wait for a credit because of this node. Each counts by the fraction
    * of its workflow's tasks that wait for a commit, so runs that wait for slow or absent workers
-   * count for little or nothing.
+   * count for little or nothing. Fewer sends would speed up no commit unless the loop is saturated,
+   * so the result is 0 otherwise.
    */
   public int countBlockedRuns() {
     double runCount = 0;
@@ -161,7 +162,7 @@ public final class Dispatcher {
         runCount += partition.countLiveRuns(pool.workflow) * pool.getCommittingFraction();
       }
     }
-    return (int) runCount;
+    return commitLimit.isSaturated() ? (int) runCount : 0;
   }
 
   /** Returns whether tasks have lately waited because the loop had too many commits to execute. */

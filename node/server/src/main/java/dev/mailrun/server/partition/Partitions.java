@@ -110,12 +110,7 @@ public final class Partitions implements StateMachine.Factory {
     return partitionsBySlot[slot];
   }
 
-  /** Returns the number of commands that this node has applied since it started. */
-  public long getCommandCount() {
-    return commandCount;
-  }
-
-  /** Like {@link #getCommandCount()}, without the expiries, which follow from no client's. */
+  /** Returns the commands applied since the start, without expiries, which no client causes. */
   public long estimateLiveCommandCount() {
     return commandCount - scheduler.getTimeoutCount();
   }

@@ -68,8 +68,11 @@ class DispatcherTest {
     assertThat(runIds).hasSize(runCount).doesNotHaveDuplicates();
   }
 
-  @Test
-  void waitingRunsAreBlockedByTheFractionOfTasksThatWaitForACommit() {
+  @ParameterizedTest
+  @CsvSource({"true, 75", "false, 0"})
+  void waitingRunsAreBlockedByTheFractionOfTasksThatWaitForASaturatedLoop(
+      boolean isSaturated, int expectedCount) {
+    harness.dispatcher.setLoopMeter(() -> isSaturated ? harness.loop.getNanoTime() : 0);
     var worker = new TestWorker(harness, "build", 4);
     harness.advanceMillis(ReconnectPeriod.MAX_DURATION_MILLIS);
     for (int index = 0; index < 104; index++) {
@@ -81,7 +84,7 @@ class DispatcherTest {
     harness.setCommitDelayMillis(200);
     tasks.subList(0, 3).forEach(task -> worker.commit(createCompletion(task)));
     harness.advanceMillis(100);
-    assertThat(harness.dispatcher.countBlockedRuns()).isEqualTo(75);
+    assertThat(harness.dispatcher.countBlockedRuns()).isEqualTo(expectedCount);
 
     harness.advanceMillis(200);
     assertThat(harness.dispatcher.countBlockedRuns()).isZero();
