@@ -59,19 +59,54 @@ No rule can decide all cases. In these two, the failed build declared the call a
 | `charge`, with the call disabled | The call, a reminder that has become due, and `charge` or `charge-v2` | 0 |
 | `validate`, which always fails, and then the call | The call, and `ship` | The latest |
 
-So a declaration decides nothing, and the run parks unless one of three facts is recorded:
+So a declaration decides nothing. In c63eb7b5, the run parked unless one of three facts was recorded:
 
 1. It has repeated every discarded operation, so none can be in a branch that lies ahead. The run keeps their hashes.
 2. Every other build that was present when they were recorded has been seen to make the call, and so would have left a marker. The ledger
-   keeps the last 64 departures for that. Stamping each run with its build would be more exact, but costs bytes in every record.
+   kept the last 64 departures for that.
 3. The call is at the reset position, and the discarded step follows it directly under version 0. That is the replay of an unmarked call,
    with the same evidence as if the run were still in that step's backoff. The worker checks it before it commits anything, and a mismatch only parks.
+
+The second was no fact about the run. A tester broke it with [a call on another path](bugs/reset-trusts-call-of-another-run.md),
+[a setting](bugs/reset-trusts-equal-build-id.md) and [two resets](bugs/second-reset-forgets-old-build.md), and showed that
+[a marker holds only from its position on](bugs/reset-applies-marker-to-earlier-iteration.md). It was deleted with the departures, and no rule reads a build's calls any more.
+
+### The remaining rules
+
+The claim is that the run executes no branch of a change at a call where discarded work took another branch. The premise is that of
+a replay: a name and its occurrence identify an operation, as they do for its idempotency key. Code that renames a step without a
+`getVersion` call, or has retired the old branch, is outside the claim.
+
+| Rule | Recorded fact | Proof |
+|---|---|---|
+| The latest version | No discarded operation is unrepeated | Each lies behind the handler in the present history, so none is in a branch that begins here |
+| A discarded marker of version 0 | The marker | It fixed version 0 for the later calls of the generation. The earlier ones had no marker, which is version 0 too |
+| A discarded marker of version V | The marker, and no unrepeated operation, wait or operation on a key before it | What preceded the marker lies behind the handler, so this call is not an earlier one. All work after the marker had V |
+| Version 0 without a marker | The first discarded entry is a step, no marker of the change is pending, and version 0 leads to that step before any commit | The discarded execution went from this position to that step and left no marker, so it had not taken a new branch here. The worker repeats exactly that |
+
+Each reset adds to the unrepeated entries and only a recorded entry removes one, so the facts hold after any number of resets. A recorded
+start of a step without an outcome is an operation that is never repeated. So is the end of a parked run's history, if the ledger has any
+lost task of the workflow since the run became runnable. Here the ledger only proves that nothing was lost.
+
+Rejected on the way:
+
+| Option | Counterexample |
+|---|---|
+| Apply the third fact before the second | It fixes a call directly at the position, but not one after a discarded wait or a new step |
+| Keep the latest version for an equal build ID if the failed step was repeated | `try { charge } catch {}`, and then a disabled call before `notify` or `notify-v2`. It records the same entries as `notify` in the `catch` block, with the call unreached |
+| Count the operations before a marker | New steps before the call use up the count in an earlier iteration |
+| Compare only the operations before a marker | `wait; if (getVersion(...) == 1) step` has none in the old iteration, which would then take the key of the next |
+| Replay the earlier iteration as version 0 | The marker 0 would last for the generation, and the later iteration would take the old branch |
 
 Replaying all discarded entries under the new code would decide more cases, such as a reset to before a wait. It needs a second execution of
 the handler, also in a sidecar's host, and was not built.
 
 The price is parking. A run whose discarded step never recurs, as after a chosen version or with a step of its failure path, parks at each change
-that the failed build was not seen to call, until it continues as new. That includes the second row above, which 0.4.0 completes.
+without a marker until it continues as new, even under the same build. That includes the `validate` row above, which 0.4.0 completes. A run that
+takes a shorter path to a discarded marker parks too. A run whose discarded iterations took both branches has no right choice.
+
+The rule for lost tasks still trusts a call that the partition has seen. If one build makes it only on another path and loses a task in the old
+branch, and the next build extends the call to that path, the run takes the new branch. That follows from the code, and was not tested. Only a commit before every step would record the difference.
 
 An operator's choice has a time, and [overrides only earlier evidence](bugs/versions-04-chosen-version-executes-both-branches.md). Routing the run only to builds that
 declare the change was rejected, since a disabled call is declared as well.

@@ -80,7 +80,7 @@ public final class VersionRules {
   }
 
   /** Never returns {@link #UNIDENTIFIED_OPERATION_HASH}. */
-  private static int hashNames(String... names) {
+  static int hashNames(String... names) {
     var checksum = new CRC32C();
     checksum.update(String.join("\n", names).getBytes(UTF_8));
     return (int) checksum.getValue() | 1;
@@ -95,6 +95,7 @@ public final class VersionRules {
     MarkerEntry marker = entry.getMarker();
     if (marker.getKind() == MARKER_KIND_VERSION) {
       next.removeVersions(marker.getName()).removeChosenAt(marker.getName());
+      PrecedingEntries.removeChange(next, marker.getName());
     } else if (!entry.hasMarker()) {
       next.clearStepStarted().clearContestedChangeIds();
     }
@@ -109,34 +110,43 @@ public final class VersionRules {
         hashes.remove(Integer.valueOf(hashNames("child", child.getRunId())));
       }
       next.clearDiscardedOperationHashes().addAllDiscardedOperationHashes(hashes);
-      if (hashes.isEmpty()) {
-        next.clearDiscardedRange();
-      }
     }
+    PrecedingEntries.passEntry(next, entry);
     return next.build();
   }
 
   /**
    * Returns the version that a new marker of {@code changeId} must have, {@link #UNCONSTRAINED} or
-   * {@link #UNKNOWN}. A build that makes the call commits its marker before either branch. So if
-   * only such builds have discarded work, and no marker was discarded, the change was not reached.
+   * {@link #UNKNOWN}. Only the entries of the run decide it. What its builds have done in other
+   * runs, or under other settings, does not show whether they have passed the change in this one.
    *
    * @param constraints those of a task, after all entries that precede the marker
    */
   public static int findRequiredVersion(VersionConstraints constraints, String changeId) {
+    if (constraints.containsPrecedingEntryCounts(changeId)) {
+      return UNKNOWN;
+    }
     if (constraints.getStepStarted()
         || constraints.getContestedChangeIdsList().contains(changeId)) {
       return 0;
     }
-    boolean isKnown =
-        constraints.getDiscardedOperationHashesCount() == 0
-            || constraints.getIsSameBuild()
-            || constraints.getCalledChangeIdsList().contains(changeId);
+    boolean isKnown = constraints.getDiscardedOperationHashesCount() == 0;
     return constraints.getVersionsOrDefault(changeId, isKnown ? UNCONSTRAINED : UNKNOWN);
   }
 
   /** Returns the message with which a run parks if the version of a change is {@link #UNKNOWN}. */
-  public static String describeUnknownVersion(String changeId) {
+  public static String describeUnknownVersion(VersionConstraints constraints, String changeId) {
+    if (constraints.containsPrecedingEntryCounts(changeId)) {
+      return ("A reset has discarded version %d of change \"%s\", and the run has reached the call"
+              + " without repeating the entries before that marker. Read them with 'mailrun history"
+              + " --reset N'. If none is in the old branch, run 'mailrun resume --choose-version"
+              + " %s:%d'. Otherwise either version repeats an effect, so terminate the run")
+          .formatted(
+              constraints.getVersionsOrThrow(changeId),
+              changeId,
+              changeId,
+              constraints.getVersionsOrThrow(changeId));
+    }
     return ("A reset or resume has discarded work that may be in the old branch of change \"%s\"."
             + " Read it with 'mailrun history --reset N', and run 'mailrun resume --choose-version"
             + " %s:VERSION' with 0 if it is, and otherwise with the latest version")

@@ -15,10 +15,8 @@ import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -29,7 +27,6 @@ final class LocalWorker {
   private final LocalPartition partition;
   private HandlerEnvironment environment;
   private final Map<String, WorkflowDefinition<?>> workflows = new HashMap<>();
-  private final Set<String> replacedWorkflows = new HashSet<>();
   private final Map<String, Integer> executionCounts = new HashMap<>();
   private boolean paused;
   private boolean allowsTaskFailures;
@@ -42,9 +39,7 @@ final class LocalWorker {
   }
 
   void register(WorkflowDefinition<?> workflow) {
-    if (workflows.put(workflow.name(), workflow) != null) {
-      replacedWorkflows.add(workflow.name());
-    }
+    workflows.put(workflow.name(), workflow);
   }
 
   void addInterceptor(WorkerInterceptor interceptor) {
@@ -78,18 +73,8 @@ final class LocalWorker {
     executionCounts.clear();
   }
 
-  /** Adds what a leader knows of the code that has executed the work that a reset discarded. */
-  private Task addBuilds(Task task) {
-    Task.Builder described = task.toBuilder();
-    if (task.hasVersionConstraints() && !replacedWorkflows.contains(task.getWorkflow())) {
-      described.getVersionConstraintsBuilder().setIsSameBuild(true);
-    }
-    return described.build();
-  }
-
   /** Runs the handler until the run suspends, closes, continues as new or fails its task. */
-  void executeTask(Task storedTask) {
-    Task task = addBuilds(storedTask);
+  void executeTask(Task task) {
     String runId = task.getRunId();
     WorkflowDefinition<?> workflow = requireNonNull(workflows.get(task.getWorkflow()));
     KeptHistory history = readKeptHistory(task);

@@ -35,6 +35,7 @@ final class VersionChoiceScenario {
   private static final String CHANGE_ID = "carrier";
   private static final String REPAIRED_RUN_ID = "repaired";
   private static final String UNREACHED_RUN_ID = "unreached";
+  private static final String MARKED_RUN_ID = "marked";
   private static final String PARKED_RUN_ID = "parked";
   private static final List<String> RUN_IDS = RunSendScenario.createRunIds("order-", 8);
   private static final DeclaredChanges NO_CHANGE = DeclaredChanges.getDefaultInstance();
@@ -76,6 +77,7 @@ final class VersionChoiceScenario {
     scenario.resetRun();
     scenario.resetBeforeUnreachedChange();
     scenario.resetParkedRun();
+    scenario.resetBeforeMarker();
   }
 
   private void loseTasks() {
@@ -116,15 +118,24 @@ final class VersionChoiceScenario {
     }
   }
 
-  private void resumeIfUnknown(String runId, int version) {
+  private void resumeUnknownVersion(String runId, int version) {
+    if (!resumeIfUnknown(runId, version)) {
+      throw new Violation("DEPLOY-3", runId + " has guessed a version after a reset");
+    }
+  }
+
+  /** Returns whether the run has parked for an unknown version. */
+  private boolean resumeIfUnknown(String runId, int version) {
     simulation.cluster.waitUntil(
         runId + " closes or parks",
         () -> operator.describeRun(runId).getStatus() != RunStatus.RUN_STATUS_RUNNING,
         Operator.TIMEOUT);
-    if (operator.describeRun(runId).getFailure().getType().equals("VersionUnknown")) {
+    boolean isUnknown = operator.describeRun(runId).getFailure().getType().equals("VersionUnknown");
+    if (isUnknown) {
       var resume = ResumeRun.newBuilder().setChosenVersion(createChoice(version));
       execute(Command.newBuilder().setRunId(runId).setResume(resume));
     }
+    return isUnknown;
   }
 
   private void resetRun() {
@@ -152,21 +163,9 @@ final class VersionChoiceScenario {
         Set.of(0));
   }
 
-  /**
-   * The run fails in a step that a rollback removes, and only then reaches the change. That is
-   * known only if another run has shown that the failing build makes the call.
-   */
+  /** The run fails in a step that a rollback removes, which may be in the old branch. */
   private void resetBeforeUnreachedChange() {
-    boolean hasMadeCall = random.nextBoolean();
     deploy("bad", THE_CHANGE, true);
-    if (hasMadeCall) {
-      // Until the leaders have logged that the earlier builds have left, those count too.
-      simulation.scheduler.runFor(Duration.ofSeconds(20));
-      // Enough runs for one to share the partition of the failing run.
-      List<String> runIds = RunSendScenario.createRunIds("passing-", 100);
-      startRuns(runIds);
-      runIds.forEach(runId -> waitForStatus(runId, RunStatus.RUN_STATUS_COMPLETED));
-    }
     failsStep = true;
     validatesAddress = true;
     startRuns(List.of(UNREACHED_RUN_ID));
@@ -176,13 +175,11 @@ final class VersionChoiceScenario {
     deploy("rollback", THE_CHANGE, true);
     simulation.scheduler.runFor(Duration.ofSeconds(random.nextInt(30)));
     submitReset(UNREACHED_RUN_ID, ResetRun.newBuilder());
-    if (!hasMadeCall) {
-      resumeIfUnknown(UNREACHED_RUN_ID, 1);
-    }
+    resumeUnknownVersion(UNREACHED_RUN_ID, 1);
     waitForBranches(UNREACHED_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(1));
   }
 
-  /** A parked run discards a step that precedes the branch that it has begun. */
+  /** A run loses a task and parks. It discards a step before the branch that it has begun. */
   private void resetParkedRun() {
     failsStep = true;
     packsOrder = true;
@@ -192,11 +189,31 @@ final class VersionChoiceScenario {
     failsStep = false;
     packsOrder = false;
     deploy("unpacked", THE_CHANGE, true);
+    killsAtStart = true;
     submitReset(PARKED_RUN_ID, ResetRun.newBuilder());
+    simulation.cluster.waitUntil(
+        "the worker is killed", () -> worker.getProcess() == null, Operator.TIMEOUT);
+    killsAtStart = false;
+    deploy("unpacked", THE_CHANGE, true);
     waitForStatus(PARKED_RUN_ID, RunStatus.RUN_STATUS_PARKED);
     submitReset(PARKED_RUN_ID, ResetRun.newBuilder().setPosition(0).setForce(true));
     resumeIfUnknown(PARKED_RUN_ID, 0);
     waitForBranches(PARKED_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(0));
+  }
+
+  /** A discarded marker applies only if the run repeats the step that preceded it. */
+  private void resetBeforeMarker() {
+    failsStep = true;
+    packsOrder = true;
+    startRuns(List.of(MARKED_RUN_ID));
+    waitForStatus(MARKED_RUN_ID, RunStatus.RUN_STATUS_FAILED);
+    submitReset(MARKED_RUN_ID, ResetRun.newBuilder().setPosition(0).setForce(true));
+    waitForBranches(MARKED_RUN_ID, RunStatus.RUN_STATUS_FAILED, Set.of(1));
+    failsStep = false;
+    packsOrder = false;
+    submitReset(MARKED_RUN_ID, ResetRun.newBuilder().setPosition(0).setForce(true));
+    resumeUnknownVersion(MARKED_RUN_ID, 1);
+    waitForBranches(MARKED_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(1));
   }
 
   private void submitReset(String runId, ResetRun.Builder reset) {

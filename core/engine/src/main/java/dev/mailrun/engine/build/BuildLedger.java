@@ -27,8 +27,6 @@ public class BuildLedger {
 
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
 
-  private final DepartedBuilds departedBuilds;
-
   /** A run that was runnable at this index time may have lost a task on any build. */
   private long unknownUntil;
 
@@ -44,7 +42,6 @@ public class BuildLedger {
   public BuildLedger(PartitionMetadata stored) {
 
     stored.getBuildsList().forEach(record -> getRecords(record.getWorkflow()).add(record));
-    departedBuilds = new DepartedBuilds(stored.getBuildDepartures());
     unknownUntil = stored.getBuildsUnknownUntil();
     isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
 
@@ -69,7 +66,6 @@ public class BuildLedger {
         .setBuildsUnknownOnlyByRestore(isUnknownOnlyByRestore)
         .setVersion3EndTime(version3EndTime)
         .setProtocol1ActiveAt(protocol1ActiveAt);
-    departedBuilds.writeTo(metadata);
   }
 
   /** Returns the last index time at which a worker of protocol version 1 could get tasks, or 0. */
@@ -90,13 +86,8 @@ public class BuildLedger {
   public void recordEntry(CommandBatch batch, long indexTime, boolean isRestoring) {
     if (isRestoring) {
       markUnknownUntil(indexTime);
-      departedBuilds.clear();
     }
-    for (int index = 0; index < batch.getBuildsCount(); index++) {
-      BuildRecord record = batch.getBuilds(index);
-      departedBuilds.recordUpdate(getRecord(record), record, indexTime);
-      update(record);
-    }
+    batch.getBuildsList().forEach(this::update);
     if (hasActiveProtocol1Build) {
       protocol1ActiveAt = Math.max(protocol1ActiveAt, indexTime);
     }
@@ -259,6 +250,14 @@ public class BuildLedger {
                 .anyMatch(build -> build.getTaskLostAt() >= runnableSince));
   }
 
+  /** Returns whether any build may have lost a task of {@code workflow} in {@code range}. */
+  boolean mayHaveLostTask(String workflow, IndexTimeRange range) {
+    return range.getStartTime() <= unknownUntil
+        || streamRecords(workflow)
+            .filter(build -> build.getActivatedAt() <= range.getEndTime())
+            .anyMatch(build -> build.getTaskLostAt() >= range.getStartTime());
+  }
+
   /** Returns the builds other than {@code current} that lost a task; an empty record if unknown. */
   List<BuildRecord> listLostBuilds(BuildRecord current, long runnableSince) {
     return hasUnknownBuilds(runnableSince)
@@ -267,18 +266,6 @@ public class BuildLedger {
             .filter(build -> build.getTaskLostAt() >= runnableSince && !isSameBuild(build, current))
             .map(build -> BuildChanges.restrictToTasksSince(build, runnableSince))
             .toList();
-  }
-
-  /**
-   * Returns the builds with other code than {@code current} that may have recorded an entry in
-   * {@code range}; an empty record if unknown. Only {@link #recordEntry} keeps that up to date.
-   */
-  Stream<BuildRecord> streamOtherBuilds(BuildRecord current, IndexTimeRange range) {
-    return Stream.concat(
-            departedBuilds.streamBuilds(current.getWorkflow(), range.getStartTime()),
-            streamRecords(current.getWorkflow()).filter(DepartedBuilds::isPresent))
-        .filter(build -> build.getActivatedAt() <= range.getEndTime())
-        .filter(build -> !DepartedBuilds.hasSameCode(build, current));
   }
 
   /** Stores the builds that may have a task of a run, because a backup lacks the ledger. */
@@ -384,7 +371,7 @@ public class BuildLedger {
         .build();
   }
 
-  static boolean isSameBuild(BuildRecord first, BuildRecord second) {
+  private static boolean isSameBuild(BuildRecord first, BuildRecord second) {
     return first.getBuildId().equals(second.getBuildId())
         && first.getProtocolVersion() == second.getProtocolVersion();
   }

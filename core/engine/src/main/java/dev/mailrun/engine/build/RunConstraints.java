@@ -7,6 +7,7 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.IndexTimeRange;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NamedNumber;
+import dev.mailrun.protocol.PrecedingEntries;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
 import java.util.Collections;
@@ -36,27 +37,36 @@ public final class RunConstraints {
     constraints
         .putVersions(choice.getName(), choice.getNumber())
         .putChosenAt(choice.getName(), PartitionClock.toIndexTime(record, logTime));
+    PrecedingEntries.removeChange(constraints, choice.getName());
   }
 
   /** Notes that no later call is at the position of the tasks that the run may have lost. */
   public static void discardLostTasks(
       VersionConstraints.Builder constraints, RunRecord.Builder record, long logTime) {
-    extendRange(
-        constraints.clearStepStarted().getLostTaskRangeBuilder(),
-        RunnableTime.getRunnableSince(record),
-        PartitionClock.toIndexTime(record, logTime));
-  }
-
-  /** Makes {@code range}, which may be empty, include two index times. */
-  public static void extendRange(IndexTimeRange.Builder range, long startTime, long endTime) {
+    if (constraints.getStepStarted()) {
+      addUnidentifiedOperation(constraints.clearStepStarted());
+      return;
+    }
+    long startTime = RunnableTime.getRunnableSince(record);
+    IndexTimeRange.Builder range = constraints.getLostTaskRangeBuilder();
     range
         .setStartTime(
             range.getEndTime() == 0 ? startTime : Math.min(range.getStartTime(), startTime))
-        .setEndTime(Math.max(range.getEndTime(), endTime));
+        .setEndTime(Math.max(range.getEndTime(), PartitionClock.toIndexTime(record, logTime)));
+  }
+
+  /** Notes that the run may have started a step whose name is not recorded. */
+  static void addUnidentifiedOperation(VersionConstraints.Builder constraints) {
+    if (!constraints
+        .getDiscardedOperationHashesList()
+        .contains(VersionRules.UNIDENTIFIED_OPERATION_HASH)) {
+      constraints.addDiscardedOperationHashes(VersionRules.UNIDENTIFIED_OPERATION_HASH);
+    }
   }
 
   public static void removeVersion(VersionConstraints.Builder constraints, String changeId) {
     constraints.removeVersions(changeId).removeChosenAt(changeId);
+    PrecedingEntries.removeChange(constraints, changeId);
   }
 
   public static void storeConstraints(RunRecord.Builder record, VersionConstraints constraints) {

@@ -8,12 +8,10 @@ import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.IndexTimeRange;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the build {@code current} may record the version markers of a commit. A worker
  * commits a version before any step of its branch, so a refusal is early enough, whatever its SDK.
  *
- * @param ledger includes the losses that are not in the log, unlike {@code loggedLedger}
+ * @param ledger includes the losses that are not in the log
  * @param restored null unless the run and its cluster are in the restored state
  * @param canChooseVersion whether a resume can end the parking for an unknown build
  */
@@ -29,7 +27,6 @@ public record VersionChecks(
     RunRecord.Builder record,
     BuildRecord current,
     BuildLedger ledger,
-    BuildLedger loggedLedger,
     @Nullable RestoredVersions restored,
     boolean canChooseVersion) {
   private static final String REMEDY = "'mailrun resume --choose-version %s:VERSION'";
@@ -53,7 +50,7 @@ public record VersionChecks(
 
   /** Returns the constraints of the run for a task of {@code current}. */
   public VersionConstraints createTaskConstraints() {
-    VersionConstraints.Builder constraints = addDiscardedBuilds();
+    VersionConstraints.Builder constraints = addLostStep();
     return constraints
         .addAllContestedChangeIds(
             constraints.getChosenAtMap().keySet().stream()
@@ -63,26 +60,14 @@ public record VersionChecks(
         .build();
   }
 
-  /** Returns the constraints of the run, with what is known of the builds of its discarded work. */
-  private VersionConstraints.Builder addDiscardedBuilds() {
+  /** Returns the constraints of the run, with the step that a discarded task may have started. */
+  private VersionConstraints.Builder addLostStep() {
     VersionConstraints.Builder constraints = record.getVersionConstraints().toBuilder();
-    List<BuildRecord> builds = new ArrayList<>();
-    if (constraints.hasLostTaskRange()) {
-      IndexTimeRange range = constraints.getLostTaskRange();
-      builds.addAll(ledger.listLostBuilds(current, range.getStartTime()));
-      builds.removeIf(lost -> lost.getActivatedAt() > range.getEndTime());
+    if (constraints.hasLostTaskRange()
+        && ledger.mayHaveLostTask(current.getWorkflow(), constraints.getLostTaskRange())) {
+      RunConstraints.addUnidentifiedOperation(constraints);
     }
-    if (!builds.isEmpty()) {
-      constraints.addDiscardedOperationHashes(VersionRules.UNIDENTIFIED_OPERATION_HASH);
-    }
-    if (constraints.hasDiscardedRange()) {
-      loggedLedger.streamOtherBuilds(current, constraints.getDiscardedRange()).forEach(builds::add);
-    }
-    // A declaration is no evidence here, because the call may have been disabled.
-    return constraints
-        .setIsSameBuild(builds.isEmpty())
-        .addAllCalledChangeIds(
-            BuildLedger.intersectChangeIds(builds.stream().map(BuildRecord::getChangeIdsList)));
+    return constraints;
   }
 
   /** Returns whether a lost task may have begun the old branch after the choice of another. */
@@ -102,7 +87,7 @@ public record VersionChecks(
 
   /** Returns why the run must park in place of {@code commit}, or null if it need not. */
   public @Nullable String findObjection(CommitTask commit) {
-    VersionConstraints constraints = addDiscardedBuilds().build();
+    VersionConstraints constraints = addLostStep().build();
     for (HistoryEntry entry : commit.getEntriesList()) {
       if (entry.getMarker().getKind() == MARKER_KIND_VERSION) {
         String objection = findObjection(entry.getMarker(), constraints);
@@ -118,10 +103,13 @@ public record VersionChecks(
   private @Nullable String findObjection(MarkerEntry marker, VersionConstraints constraints) {
     String changeId = marker.getName();
     int requiredVersion = VersionRules.findRequiredVersion(constraints, changeId);
-    if (requiredVersion == VersionRules.UNKNOWN && !marker.getRetired()) {
+    if (requiredVersion == VersionRules.UNKNOWN && marker.getRetired()) {
+      // The code has one branch, wherever the discarded marker was.
+      requiredVersion = constraints.getVersionsOrDefault(changeId, requiredVersion);
+    } else if (requiredVersion == VersionRules.UNKNOWN) {
       // A later SDK parks the run itself, unless it has replayed the discarded step.
       if (current.getProtocolVersion() < VersionRules.FIRST_VERSION) {
-        return VersionRules.describeUnknownVersion(changeId);
+        return VersionRules.describeUnknownVersion(constraints, changeId);
       } else if (marker.getValue() == 0) {
         return null;
       }

@@ -5,10 +5,10 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
 import dev.mailrun.engine.build.RunConstraints;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
+import dev.mailrun.protocol.PrecedingEntries;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.VersionConstraints;
@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a run on its branches across a reset. Even a failed attempt may have had its effect, which
  * only the same step with the same idempotency key does not repeat. So up to the last discarded
- * attempt or delivery, each change has the version of its discarded marker. The run also keeps the
- * discarded operations until it has repeated them, because each may be in the old branch of a
- * change without a marker. {@link VersionRules#findRequiredVersion} decides those changes.
+ * attempt or delivery, each change has the version of its discarded marker, from the marker's
+ * position on. The run also keeps the discarded operations until it has repeated them, because each
+ * may be in the old branch of a change without a marker. {@link VersionRules#findRequiredVersion}
+ * decides those changes.
  */
 final class ResetVersions {
   private ResetVersions() {}
@@ -86,20 +87,16 @@ final class ResetVersions {
         RunConstraints.removeVersion(constraints, changeId);
       }
       addOperations(constraints, executed, plan.getRetainedGroup());
-      // Corrections of time since an entry make its index time uncertain, which widens the range.
-      RunConstraints.extendRange(
-          constraints.getDiscardedRangeBuilder(),
-          findStartTime(run, executed),
-          PartitionClock.toIndexTime(
-              run.record,
-              executed.stream().mapToLong(HistoryEntry::getRecordedAt).max().orElseThrow()));
     }
     if (!discarded.isEmpty()) {
       constraints.setNextStepName(plan.getRetainedGroup() == null ? findFirstStep(discarded) : "");
     }
-    for (MarkerEntry marker : listMarkers(hasPassedAll ? discarded : selectPassed(plan))) {
-      if (constraints.getVersionsCount() < Limits.MAX_NAME_COUNT) {
-        constraints.putVersions(marker.getName(), (int) marker.getValue());
+    PrecedingEntries.addDiscarded(
+        constraints, discarded, (hasPassedAll ? discarded : selectPassed(plan)).size());
+    StepGroup retained = plan.getRetainedGroup();
+    if (retained != null) {
+      for (HistoryEntry entry : retained.createFirstRound()) {
+        PrecedingEntries.passEntry(constraints, entry);
       }
     }
     RunConstraints.storeConstraints(run.record, constraints.build());
@@ -137,19 +134,6 @@ final class ResetVersions {
             hashes.size() > Limits.MAX_NAME_COUNT
                 ? List.of(VersionRules.UNIDENTIFIED_OPERATION_HASH)
                 : hashes);
-  }
-
-  /** Returns a log time that is not after the commit of any of {@code entries}. */
-  private static long findStartTime(Run run, List<HistoryEntry> entries) {
-    HistoryEntry first = entries.getFirst();
-    long firstTime =
-        switch (first.getKindCase()) {
-          case WAIT -> first.getWait().getOpenedAt();
-          // A delivery has only the time of its answer.
-          case START_CHILD, SEND_EVENT, KEY -> run.record.getStartedAt();
-          default -> first.getRecordedAt();
-        };
-    return entries.stream().mapToLong(HistoryEntry::getRecordedAt).reduce(firstTime, Math::min);
   }
 
   /** Returns the step with which {@code discarded} begins, or an empty text. */

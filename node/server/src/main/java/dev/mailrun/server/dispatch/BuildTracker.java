@@ -267,7 +267,6 @@ final class BuildTracker {
           runRecord,
           record,
           ledger,
-          engine.getBuilds(),
           policy.getRestored() ? findRestoredVersions(run) : null,
           policy.getStateMachineVersion() >= VersionRules.FIRST_VERSION);
     }

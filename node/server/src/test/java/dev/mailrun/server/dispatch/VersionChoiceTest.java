@@ -37,6 +37,8 @@ class VersionChoiceTest {
 
   private final LeaderHarness harness = new LeaderHarness();
 
+  private int resetCount;
+
   @BeforeEach
   void startRun() {
     harness.submit(createStart("run"));
@@ -180,7 +182,7 @@ class VersionChoiceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resetKnowsTheCallsOfABuildThatHasLeft(boolean hasMadeCall) {
+  void resetDoesNotRelyOnAnEarlierCallOfTheBuild(boolean hasMadeCall) {
     var stepStart = CommitTask.newBuilder().setStartsStep(true);
     loseTask(
         createDeclaringHello(), hasMadeCall ? stepStart.addCalledChangeIds(CHANGE_ID) : stepStart);
@@ -190,12 +192,12 @@ class VersionChoiceTest {
 
     reset(ResetRun.newBuilder());
 
-    assertThat(passChange()).isEqualTo(hasMadeCall ? 1 : PARKED);
+    assertThat(passChange()).isEqualTo(PARKED);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void buildIdStandsForTheSameCodeOnlyWithTheSameDeclaration(boolean declaresMore) {
+  void resetDoesNotRelyOnAnEqualBuildId(boolean declaresMore) {
     failStep(TestWorker.createHello("old"));
     harness.advanceMillis(50);
     reset(ResetRun.newBuilder());
@@ -204,19 +206,25 @@ class VersionChoiceTest {
         loseTask(declaresMore ? createDeclaringHello() : TestWorker.createHello("old"), null);
 
     assertThat(VersionRules.findRequiredVersion(task.getVersionConstraints(), CHANGE_ID))
-        .isEqualTo(declaresMore ? VersionRules.UNKNOWN : VersionRules.UNCONSTRAINED);
+        .isEqualTo(VersionRules.UNKNOWN);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resetOfAParkedRunCountsAStepThatALostTaskMayHaveStarted(boolean losesTask) {
-    var hello = TestWorker.createHello(losesTask ? "old" : "parking");
+  @ValueSource(strings = {"", "old", "parking"})
+  void resetOfAParkedRunCountsAStepThatALostTaskMayHaveStarted(String lostBuildId) {
+    boolean losesTask = !lostBuildId.isEmpty();
     var commit = CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
     commit.addEntriesBuilder().getWaitBuilder().setTimeoutMs(0);
-    loseTask(hello, commit);
+    if (losesTask) {
+      loseTask(TestWorker.createHello(lostBuildId), commit);
+    }
     TestWorker worker = new TestWorker(harness, TestWorker.createHello("parking"), 2);
     worker.sendFrame(ClientFrame.newBuilder().setCreditBytes(1 << 30));
     Task task = worker.takeTasksAfter(5_000).getFirst();
+    if (!losesTask) {
+      worker.commit(createCommit(task, commit));
+      harness.advanceMillis(50);
+    }
     var failure =
         FailTask.newBuilder().setInstanceId(task.getInstanceId()).setPosition(1).setPark(true);
     worker.commit(
@@ -234,6 +242,25 @@ class VersionChoiceTest {
         .isEqualTo(losesTask ? VersionRules.UNKNOWN : VersionRules.UNCONSTRAINED);
   }
 
+  @Test
+  void secondResetThatDiscardsOnlyAWaitKeepsTheVersionUnknown() {
+    var wait = CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
+    wait.addEntriesBuilder().getWaitBuilder().setTimeoutMs(0);
+    loseTask(TestWorker.createHello("old"), wait);
+    harness.advanceMillis(20_000);
+    failStep(createDeclaringHello());
+    reset(ResetRun.newBuilder());
+    var failure = Failure.newBuilder().setType("InvalidConfiguration");
+    loseTask(createDeclaringHello(), CommitTask.newBuilder().setFail(failure));
+    reset(ResetRun.newBuilder().setPosition(0));
+
+    Task task = loseTask(createDeclaringHello(), null);
+
+    assertThat(task.getHistoryLength()).isZero();
+    assertThat(VersionRules.findRequiredVersion(task.getVersionConstraints(), CHANGE_ID))
+        .isEqualTo(VersionRules.UNKNOWN);
+  }
+
   private void failStep(WorkerHello.Builder hello) {
     var commit = CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Down"));
     commit.addEntriesBuilder().getStepBuilder().setName("ship").setFailure(commit.getFail());
@@ -241,7 +268,8 @@ class VersionChoiceTest {
   }
 
   private void reset(ResetRun.Builder reset) {
-    harness.submit(Command.newBuilder().setRunId("run").setReset(reset.setRequestToken(1)).build());
+    reset.setRequestToken(++resetCount);
+    harness.submit(Command.newBuilder().setRunId("run").setReset(reset).build());
     harness.advanceMillis(50);
   }
 
@@ -265,7 +293,7 @@ class VersionChoiceTest {
     TestWorker worker = attach(hello);
     Task task = worker.takeTasksAfter(5_000).getFirst();
     if (commit != null) {
-      worker.commit(createCommit(task, commit));
+      worker.commit(createCommit(task, commit.setGeneration(task.getGeneration())));
       harness.advanceMillis(50);
     }
     harness.dispatcher.detach(worker.session);

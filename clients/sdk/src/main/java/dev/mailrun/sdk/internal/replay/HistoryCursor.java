@@ -203,13 +203,15 @@ final class HistoryCursor implements ScopedState {
   /**
    * Passes a call whose version is {@link VersionRules#UNKNOWN}, or parks the run. If a discarded
    * step followed this position, the call is replayed like any call without a marker before a
-   * recorded step: it has version 0, and the handler must then attempt that step.
+   * recorded step: it has version 0, and the handler must then attempt that step. That version
+   * would also replace a later discarded marker of the change, so such a marker parks the run.
    */
   void replayDiscardedCall(String changeId) {
-    if (replayedChangeId == null) {
+    boolean hasLaterMarker = constraints.containsPrecedingEntryCounts(changeId);
+    if (replayedChangeId == null || hasLaterMarker) {
       replayedChangeId = changeId;
     }
-    if (constraints.getNextStepName().isEmpty()) {
+    if (hasLaterMarker || constraints.getNextStepName().isEmpty()) {
       parkIfReplayIsIncomplete();
     }
   }
@@ -228,7 +230,7 @@ final class HistoryCursor implements ScopedState {
       Failure cause =
           Failure.newBuilder()
               .setType(VersionRules.UNKNOWN_FAILURE_TYPE)
-              .setMessage(VersionRules.describeUnknownVersion(replayedChangeId))
+              .setMessage(VersionRules.describeUnknownVersion(constraints, replayedChangeId))
               .build();
       throw gate.unwind(createFailure(cause, true));
     }

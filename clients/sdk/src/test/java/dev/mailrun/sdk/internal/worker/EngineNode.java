@@ -78,9 +78,6 @@ final class EngineNode implements Network, KeyValueReader {
   /** Makes the node record steps as an earlier SDK commits them. */
   boolean dropsKeyContexts;
 
-  /** As for a leader that has seen no call, each deployment is a build with unknown changes. */
-  int deploymentCount;
-
   /** Makes each task follow a lost task of another build. */
   boolean reportsEarlierBuilds;
 
@@ -209,9 +206,6 @@ final class EngineNode implements Network, KeyValueReader {
     TaskToken token = TaskToken.newBuilder().setCounter(++taskCounter).build();
     link.credits--;
     link.runIdsByToken.put(token, run.getRunId());
-    if (task.hasVersionConstraints()) {
-      task.getVersionConstraintsBuilder().setIsSameBuild(deploymentCount == 1);
-    }
     if (attachesPermits) {
       task.setPermit(Permit.getDefaultInstance());
     }

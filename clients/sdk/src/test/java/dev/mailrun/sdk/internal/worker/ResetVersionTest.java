@@ -4,12 +4,14 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.TerminalException;
@@ -152,7 +154,7 @@ final class ResetVersionTest {
   }
 
   @Test
-  void changeThatTheDiscardedAttemptsNeverReachedHasItsLatestVersion() {
+  void eachChangeBeforeAnUnrepeatedStepNeedsAChosenVersion() {
     harness.run(
         (context, unused) -> {
           try {
@@ -168,12 +170,14 @@ final class ResetVersionTest {
     isOutage = false;
 
     harness.reset(ResetRun.newBuilder().setForce(true));
+    resumeUnknownVersion("first", 1);
+    resumeUnknownVersion("second", 1);
 
     assertThat(attempts).containsExactly("charge-0", "charge-0", "ship-2");
   }
 
   @Test
-  void unreachedChangeBeforeAStepOfTheFailurePathHasItsLatestVersion() {
+  void changeBeforeAStepOfTheFailurePathNeedsAChosenVersion() {
     harness.run(
         (context, unused) -> {
           try {
@@ -186,6 +190,7 @@ final class ResetVersionTest {
     isOutage = false;
 
     harness.reset(ResetRun.newBuilder().setForce(true));
+    resumeUnknownVersion("later", 1);
 
     assertThat(harness.getResultJson()).as("the version of the unreached change").isEqualTo("1");
   }
@@ -262,7 +267,7 @@ final class ResetVersionTest {
   }
 
   @Test
-  void unreachedChangeBeforeAnotherSendHasItsLatestVersion() {
+  void changeBeforeAnotherSendNeedsAChosenVersion() {
     Workflow<Integer, Integer> sender =
         (context, unused) -> {
           try {
@@ -286,6 +291,7 @@ final class ResetVersionTest {
     isOutage = false;
 
     harness.reset(ResetRun.newBuilder().setForce(true));
+    resumeUnknownVersion("later", 1);
 
     assertThat(harness.getResultJson()).as("the version of the unreached change").isEqualTo("1");
   }
@@ -313,6 +319,7 @@ final class ResetVersionTest {
     isOutage = false;
 
     harness.reset(ResetRun.newBuilder().setForce(true));
+    resumeUnknownVersion("later", 1);
 
     assertThat(harness.getResultJson()).isEqualTo("1");
     RunDescription run = harness.describe();
@@ -368,6 +375,130 @@ final class ResetVersionTest {
     harness.reset(ResetRun.newBuilder());
 
     assertThat(attempts).containsExactly("charge-0", "charge-0", "charge-0");
+  }
+
+  @Test
+  void callThatASettingEnablesInTheSameBuildKeepsTheOldBranch() {
+    harness.run(
+        (context, unused) -> {
+          int version = isOutage ? 0 : context.getVersion("api", 1);
+          return context.step("charge-" + version, String.class, step -> charge(version));
+        });
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder());
+
+    assertThat(attempts).containsExactly("charge-0", "charge-0");
+    assertThat(harness.getResultJson()).isEqualTo("\"charged\"");
+  }
+
+  @Test
+  void retriedStepLeadsToTheLatestVersionOfALaterChange() {
+    failRunAndDeploy(1, 1);
+
+    harness.reset(ResetRun.newBuilder());
+
+    assertThat(attempts).containsExactly("charge-1", "charge-1");
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void discardedMarkerAppliesOnceThePrecedingEntriesAreRepeated() {
+    failRunAndDeploy(1, 2);
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+
+    assertThat(attempts).containsExactly("charge-1", "charge-1");
+    assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void markerOfALaterIterationDoesNotApplyToAnEarlierOne() {
+    failSecondIteration(true);
+
+    harness.reset(ResetRun.newBuilder().setPosition(1).setForce(true));
+
+    assertThat(attempts).containsExactly("charge-0", "charge-1");
+    assertThat(harness.describe().getFailure().getMessage())
+        .contains("has discarded version 1 of change \"api\"");
+  }
+
+  @Test
+  void markerOfALaterIterationDoesNotApplyToOneWithoutAnOperation() {
+    failSecondIteration(false);
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+
+    assertThat(attempts).containsExactly("charge-1");
+    assertThat(harness.describe().getFailure().getType()).isEqualTo("VersionUnknown");
+  }
+
+  @Test
+  void secondResetAddsItsEntriesToThoseBeforeADiscardedMarker() {
+    failSecondIteration(false);
+    harness.deploy(
+        (context, unused) -> {
+          throw new TerminalException("invalid configuration");
+        });
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    harness.deploy(
+        (context, unused) -> {
+          context.waitFor(PAYMENT);
+          throw new TerminalException("invalid configuration");
+        });
+    harness.reset(ResetRun.newBuilder().setPosition(0));
+    harness.deploy(createLoopHandler(1, false));
+
+    harness.reset(ResetRun.newBuilder().setPosition(0));
+
+    assertThat(attempts).containsExactly("charge-1");
+    assertThat(harness.describe().getFailure().getType()).isEqualTo("VersionUnknown");
+  }
+
+  @Test
+  void markerAfterMoreEntriesThanTheLimitNeedsAChosenVersion() {
+    harness.run(
+        (context, unused) -> {
+          for (int index = 0; index <= Limits.MAX_NAME_COUNT; index++) {
+            context.step("pack", step -> {});
+          }
+          int version = context.getVersion("api", 1);
+          return context.step("charge-" + version, String.class, step -> charge(version));
+        });
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    resumeUnknownVersion("api", 1);
+
+    assertThat(attempts).containsExactly("charge-1", "charge-1");
+  }
+
+  /** Code without the call executes the first iteration, and the second records version 1. */
+  private void failSecondIteration(boolean hasOldStep) {
+    isOutage = false;
+    harness.run(createLoopHandler(0, hasOldStep));
+    harness.send(PAYMENT, "first");
+    isOutage = true;
+    harness.deploy(createLoopHandler(1, hasOldStep));
+    harness.send(PAYMENT, "second");
+    assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_FAILED);
+    isOutage = false;
+  }
+
+  private Workflow<Integer, Integer> createLoopHandler(int latestVersion, boolean hasOldStep) {
+    return (context, unused) ->
+        context.loop(
+            "instalments",
+            Integer.class,
+            1,
+            number -> {
+              context.waitFor(PAYMENT);
+              int version = selectVersion(context, "api", latestVersion);
+              if (version > 0 || hasOldStep) {
+                context.step("charge-" + version, String.class, step -> charge(version));
+              }
+              return number == 2 ? Loop.exit(number) : Loop.next(number + 1);
+            });
   }
 
   private void resumeUnknownVersion(String changeId, int version) {

@@ -84,7 +84,6 @@ final class WorkerHarness implements AutoCloseable {
   void deployAll(WorkflowDefinition<?>... workflows) {
     stopWorker();
     worker = new WorkerCore(loop, node, environment, settings, List.of(workflows));
-    update(unused -> node.deploymentCount++);
     update(unused -> worker.start(() -> {}));
   }
 
