@@ -154,6 +154,7 @@ public final class Node {
     member.setLoadSource(new PartitionLoads(partitions));
     dispatcher = new Dispatcher(environment.loop(), turns, context.metrics(), context.limits());
     partitions.addLeadershipListener(dispatcher::onLeadershipStart);
+    dispatcher.setBackgroundSource(partitions::canBackgroundWorkYield);
     var admission = new AdmissionControl(context, dispatcher);
     admission.setPropagationSource(member.getMessenger()::getMaxPropagationNanos);
     requestHandler = new RequestHandler(partitions, dispatcher, admission, () -> mapVersion);

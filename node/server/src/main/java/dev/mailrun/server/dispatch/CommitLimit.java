@@ -2,13 +2,15 @@ package dev.mailrun.server.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Holds back new tasks while the loop is saturated and has more commits queued than it answers in a
  * period. Workers' credits allow thousands more, and every send would wait behind those. A run
  * loses nothing by waiting for its task instead, because its events are already stored. A queue in
- * front of a slow disk or network holds nothing back. See journal/cold-nodes.md.
+ * front of a slow disk or network holds nothing back. Nor does a loop that paced work fills: that
+ * work would take the capacity of the held tasks. See journal/cold-nodes.md.
  */
 final class CommitLimit {
   /** Keeps the batches of a slow node large. */
@@ -22,6 +24,8 @@ final class CommitLimit {
   private static final double SATURATED_UTILIZATION = 0.75;
 
   private LongSupplier getLoopBusyNanos = () -> 0;
+  private BooleanSupplier canBackgroundWorkYield = () -> false;
+  private boolean isSaturated;
   private int queuedCount;
   private int workflowCount;
   private double meanAnswerCount;
@@ -50,6 +54,10 @@ final class CommitLimit {
     periodStartBusyNanos = busyNanos.getAsLong();
   }
 
+  void setBackgroundSource(BooleanSupplier canYield) {
+    canBackgroundWorkYield = canYield;
+  }
+
   /**
    * Returns whether a workflow with {@code ownCount} assigned tasks may start another. One with
    * less than an equal share of the limit always may.
@@ -61,7 +69,7 @@ final class CommitLimit {
         queuedCount + (hasHeldTask || hasHeldTaskInLastPeriod ? uncommittedTaskCount : 0);
     boolean canStart =
         expectedCount < limit
-            || !isSaturated()
+            || !isSaturated
             || (double) ownCount * workflowCount < limit
             || unusedAnswerCount >= ANSWERS_PER_TASK;
     hasHeldTask |= !canStart;
@@ -69,7 +77,7 @@ final class CommitLimit {
   }
 
   boolean isSaturated() {
-    return meanUtilization >= SATURATED_UTILIZATION;
+    return isSaturated;
   }
 
   boolean isHoldingTasks() {
@@ -107,6 +115,8 @@ final class CommitLimit {
           weight * ((double) (busyNanos - periodStartBusyNanos) / elapsedNanos - meanUtilization);
       meanAnswerCount +=
           weight * ((double) answerCount * PERIOD_NANOS / elapsedNanos - meanAnswerCount);
+      isSaturated =
+          !canBackgroundWorkYield.getAsBoolean() && meanUtilization >= SATURATED_UTILIZATION;
       periodStartNanos = nowNanos;
       periodStartBusyNanos = busyNanos;
       answerCount = 0;

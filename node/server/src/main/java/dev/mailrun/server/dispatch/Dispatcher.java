@@ -37,6 +37,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -168,6 +169,11 @@ public final class Dispatcher {
   /** Returns whether tasks have lately waited because the loop had too many commits to execute. */
   public boolean isHoldingTasks() {
     return commitLimit.isHoldingTasks();
+  }
+
+  /** No task is held back while {@code canYield} returns true. */
+  public void setBackgroundSource(BooleanSupplier canYield) {
+    commitLimit.setBackgroundSource(canYield);
   }
 
   /** {@code busyNanos} returns, on the loop, the total time that it has had work. */

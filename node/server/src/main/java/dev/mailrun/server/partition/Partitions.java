@@ -102,6 +102,11 @@ public final class Partitions implements StateMachine.Factory {
     scheduler.getBudget().setLoopMeter(busyNanos);
   }
 
+  /** Returns whether paced work, such as a storm, uses capacity that it would give up. */
+  public boolean canBackgroundWorkYield() {
+    return scheduler.getBudget().canYield();
+  }
+
   public void setWorkerSource(WorkerSource source) {
     workerSource = source;
   }

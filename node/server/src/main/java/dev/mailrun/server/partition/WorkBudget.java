@@ -50,6 +50,9 @@ final class WorkBudget {
   private boolean wasStoreBusy;
   private double storeUtilization;
 
+  /** The recent mean of the tokens a second that were taken beyond those of the minimum rate. */
+  private double optionalRate;
+
   /** The time from proposing an entry to applying it, without the effect of a backlog. */
   private double baselineNanos;
 
@@ -58,6 +61,7 @@ final class WorkBudget {
   private long periodStartBusyNanos;
   private long latencySumNanos;
   private long maxCheckpointNanos;
+  private int takenTokenCount;
   private int entryCount;
   private int liveCommandCount;
   private int liveTaskCount;
@@ -76,6 +80,11 @@ final class WorkBudget {
 
   double getRate() {
     return rate;
+  }
+
+  /** Returns whether background work exceeds its minimum, so that a lower rate frees capacity. */
+  boolean canYield() {
+    return optionalRate > MIN_RATE / 10;
   }
 
   private double getCapacity() {
@@ -116,6 +125,7 @@ final class WorkBudget {
   /** The balance may become negative. */
   void takeTokens(int tokenCount) {
     tokens -= tokenCount;
+    takenTokenCount += tokenCount;
     wasExhausted |= !hasTokens();
   }
 
@@ -141,6 +151,7 @@ final class WorkBudget {
       maxCheckpointNanos = 0;
       liveCommandCount = 0;
       liveTaskCount = 0;
+      takenTokenCount = 0;
       entryCount = 0;
       wasExhausted = false;
     }
@@ -166,8 +177,13 @@ final class WorkBudget {
     if (!wasExhausted) {
       adaptedRate = Math.min(adaptedRate, Math.max(INITIAL_RATE, rate));
     }
+    double baseRate =
+        Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos);
+    optionalRate +=
+        (takenTokenCount * 1e9 / elapsedNanos - baseRate - optionalRate)
+            * computeWeight(elapsedNanos, RATE_TIME_CONSTANT_NANOS);
     minRate =
-        Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos)
+        baseRate
             + TOKENS_PER_DELAYED_TASK
                 * Math.max(liveTaskCount - liveCommandCount, 0)
                 * 1e9

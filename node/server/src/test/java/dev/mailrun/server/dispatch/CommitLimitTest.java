@@ -2,6 +2,7 @@ package dev.mailrun.server.dispatch;
 
 import static dev.mailrun.server.partition.TestCommands.createCompletion;
 import static dev.mailrun.server.partition.TestCommands.createStart;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,6 +97,15 @@ class CommitLimitTest {
     }
 
     assertThat(taskCount).isEqualTo(10 * QUEUED_COUNT);
+  }
+
+  @Test
+  void noTaskIsHeldBackWhileBackgroundWorkCanYield() {
+    CommitLimit limit = createFullLimit(0);
+    limit.setBackgroundSource(() -> true);
+
+    limit.recordTurn(2, SECONDS.toNanos(1) + MILLISECONDS.toNanos(50));
+    assertThat(limit.canStartTask(QUEUED_COUNT)).isTrue();
   }
 
   @Test

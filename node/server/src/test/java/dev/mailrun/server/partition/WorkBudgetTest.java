@@ -62,6 +62,21 @@ class WorkBudgetTest {
   }
 
   @Test
+  void onlyABacklogAboveTheMinimumRateCanYield() {
+    loopMicrosPerToken = 10;
+    runTurns(5_000);
+    assertThat(budget.canYield()).isFalse();
+
+    hasBacklog = true;
+    runTurns(1_000);
+    assertThat(budget.canYield()).isTrue();
+
+    liveLoopUtilization = 0.95;
+    runTurns(10_000);
+    assertThat(budget.canYield()).isFalse();
+  }
+
+  @Test
   void backlogYieldsToASurgeOfLiveTraffic() {
     loopMicrosPerToken = 10;
     runTurns(5_000);
