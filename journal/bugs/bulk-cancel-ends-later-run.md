@@ -10,4 +10,5 @@ undone or are harmless, and an upgrade needs the holds.
 
 **Cost.** The field is of version 5, so these two bulk commands of the new CLI and console fail until the upgrade has ended.
 
-**Test.** `InstancePreconditionTest`.
+**Test.** `InstancePreconditionTest`. `BulkRunIdReuseTest` shows that `resume`, `timeouts hold` and `timeouts release` still change the later run,
+and is expected to fail.

@@ -27,7 +27,9 @@ import dev.mailrun.protocol.PurgeRun;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReplyState;
+import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.Slots;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +98,29 @@ class KeyRetentionTest extends KeyTestBase {
     advanceTime(RETENTION_MILLIS);
     advanceTime(0);
     assertThat(partition.exportRows()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/key-forgets-resent-dead-letter.md",
+      messagePattern = "answer to the repeat.*\"ACCEPTED second 1\"")
+  void referenceIdLastsWhileItsResentEventIsADeadLetterOfTheTarget() {
+    TestRun target = partition.startRun("target");
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    send("a", false);
+    holder.complete();
+    finish(holder);
+    holder.resend(
+        ResendDeadLetter.newBuilder().setSequence(1).setTargetRunId("target").setRequestToken(1));
+    finish(holder);
+    target.complete();
+    assertThat(target.describe().getDeadLetterCount()).isEqualTo(1);
+    assertFirstHasEvent();
+    IntStream.range(0, 4).forEach(index -> advanceTime(RETENTION_MILLIS));
+    startMember("second", KEY_OPERATION_CLAIM);
+
+    assertThat(target.describe().getDeadLetterCount()).isEqualTo(1);
+    assertThat(send("a", false)).as("the answer to the repeat").startsWith("DUPLICATE");
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
+import dev.mailrun.testing.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,6 +262,80 @@ class VersionChoiceTest {
         .isEqualTo(VersionRules.UNKNOWN);
   }
 
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/lost-task-trusts-call-of-another-run.md",
+      messagePattern = "version after the lost step.*actual:\\s+1\\s")
+  void lostTaskDoesNotRelyOnACallOfAnotherRun() {
+    loseTask(
+        createDeclaringHello(),
+        addMarker(CommitTask.newBuilder(), 1).setComplete(Payload.getDefaultInstance()));
+    harness.submit(createStart("later"));
+
+    loseTaskInStep(createDeclaringHello());
+
+    assertThat(passChange()).as("the version after the lost step").isIn(0, PARKED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/reset-of-failed-run-forgets-lost-step.md",
+      messagePattern = "version after the reset.*actual:\\s+1\\s")
+  void resetOfAFailedRunKeepsTheOldBranchOfALostStep() {
+    loseTask(TestWorker.createHello("old"), createWaitCommit());
+    loseTask(
+        createDeclaringHello().setBuildId("failing"),
+        addMarker(CommitTask.newBuilder(), 0).setFail(Failure.newBuilder().setType("Invalid")));
+
+    reset(ResetRun.newBuilder().setPosition(0));
+
+    assertThat(passChange()).as("the version after the reset").isIn(0, PARKED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/reset-of-failed-run-forgets-lost-step.md",
+      messagePattern = "required version after the reset.*actual:\\s+-1\\s")
+  void resetOfAFailedRunKeepsTheMarkerOfALostStep() {
+    loseTask(createDeclaringHello(), createWaitCommit());
+    loseTask(createDeclaringHello(), addMarker(CommitTask.newBuilder(), 1));
+    loseTaskInStep(createDeclaringHello());
+    loseTask(
+        createDeclaringHello().setBuildId("failing"),
+        CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Invalid")));
+
+    reset(ResetRun.newBuilder().setPosition(1));
+
+    Task task = loseTask(createDeclaringHello().setBuildId("rollback"), null);
+    assertThat(task.getHistoryLength()).isOne();
+    assertThat(VersionRules.findRequiredVersion(task.getVersionConstraints(), CHANGE_ID))
+        .as("the required version after the reset")
+        .isIn(1, VersionRules.UNKNOWN);
+  }
+
+  private static CommitTask.Builder createWaitCommit() {
+    var commit = CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
+    commit.addEntriesBuilder().getWaitBuilder().setTimeoutMs(0);
+    return commit;
+  }
+
+  private static CommitTask.Builder addMarker(CommitTask.Builder commit, int version) {
+    var marker = commit.addEntriesBuilder().getMarkerBuilder();
+    marker.setKind(MarkerKind.MARKER_KIND_VERSION).setName(CHANGE_ID).setValue(version);
+    return commit.setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
+  }
+
+  /** The worker begins a step, and commits its start only if the task requires that. */
+  private void loseTaskInStep(WorkerHello.Builder hello) {
+    TestWorker worker = attach(hello);
+    Task task = worker.takeTasksAfter(5_000).getFirst();
+    if (task.getRecordsStepStarts()) {
+      worker.commit(createCommit(task, CommitTask.newBuilder().setStartsStep(true)));
+      harness.advanceMillis(50);
+    }
+    harness.dispatcher.detach(worker.session);
+  }
+
   private void failStep(WorkerHello.Builder hello) {
     var commit = CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Down"));
     commit.addEntriesBuilder().getStepBuilder().setName("ship").setFailure(commit.getFail());
@@ -269,8 +344,9 @@ class VersionChoiceTest {
 
   private void reset(ResetRun.Builder reset) {
     reset.setRequestToken(++resetCount);
-    harness.submit(Command.newBuilder().setRunId("run").setReset(reset).build());
+    var result = harness.submit(Command.newBuilder().setRunId("run").setReset(reset).build());
     harness.advanceMillis(50);
+    assertThat(result.get().getCode()).as("%s", result).isEqualTo(ResultCode.RESULT_CODE_OK);
   }
 
   private void resume(ResumeRun.Builder resume) {
@@ -293,8 +369,9 @@ class VersionChoiceTest {
     TestWorker worker = attach(hello);
     Task task = worker.takeTasksAfter(5_000).getFirst();
     if (commit != null) {
-      worker.commit(createCommit(task, commit.setGeneration(task.getGeneration())));
+      var result = worker.commit(createCommit(task, commit.setGeneration(task.getGeneration())));
       harness.advanceMillis(50);
+      assertThat(result.get().getCode()).as("%s", result).isEqualTo(ResultCode.RESULT_CODE_OK);
     }
     harness.dispatcher.detach(worker.session);
     return task;
@@ -307,10 +384,7 @@ class VersionChoiceTest {
     boolean needsVersion0 =
         task.hasEarlierBuilds() && !task.getEarlierBuilds().getChangeIdsList().contains(CHANGE_ID);
     int version = task.getChosenVersionsOrDefault(CHANGE_ID, needsVersion0 ? 0 : 1);
-    var commit = CommitTask.newBuilder().setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE);
-    commit.setGeneration(task.getGeneration());
-    var marker = commit.addEntriesBuilder().getMarkerBuilder();
-    marker.setKind(MarkerKind.MARKER_KIND_VERSION).setName(CHANGE_ID).setValue(version);
+    var commit = addMarker(CommitTask.newBuilder(), version).setGeneration(task.getGeneration());
     var result = worker.commit(createCommit(task, commit));
     harness.advanceMillis(50);
     harness.dispatcher.detach(worker.session);

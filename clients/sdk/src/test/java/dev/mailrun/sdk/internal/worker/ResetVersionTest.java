@@ -18,11 +18,13 @@ import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reset or resume keeps a run on the branch that it has begun, unless another is chosen. */
@@ -421,6 +423,23 @@ final class ResetVersionTest {
     assertThat(attempts).containsExactly("charge-0", "charge-1");
     assertThat(harness.describe().getFailure().getMessage())
         .contains("has discarded version 1 of change \"api\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  @ExpectedToFail(
+      reason = "journal/bugs/reset-cannot-repeat-both-branches.md",
+      messagePattern = "steps after the reset.*\\[\"charge-(\\d)\", \"charge-\\1\"]")
+  void resetBeforeTheFirstMarkerOfALoopRepeatsTheBranchOfEachIteration(int chosenVersion) {
+    failSecondIteration(true);
+    attempts.clear();
+
+    harness.reset(ResetRun.newBuilder().setPosition(1).setForce(true));
+    if (harness.describe().getStatus() == RunStatus.RUN_STATUS_PARKED) {
+      resumeUnknownVersion("api", chosenVersion);
+    }
+
+    assertThat(attempts).as("the steps after the reset").containsExactly("charge-0", "charge-1");
   }
 
   @Test
