@@ -63,6 +63,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Continuous backups](continuous-backups.md)
 - [Backups and refills on busy, cold nodes](copies-under-load.md)
 - [A restore never guesses a version](restored-versions.md)
+- [Random values that survive a restore](restored-random-values.md)
 - [Verifying the backup location](backup-verification.md)
 
 ## Replication and membership
@@ -141,6 +142,12 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [One process uses its machine](several-loops.md)
 - [The time until a node's code is compiled](compilation.md)
 - [Why a send cost more than in 0.3.0](send-cost.md)
+- [The speed of 0.5.0](performance-0.5.0.md)
+- [Patches of run records, and the store of an aged node](record-patches.md)
+- [Storms, and the cost of closing a run](storms.md)
+- [A lightly loaded node](light-load.md)
+- [Cold nodes under untrained traffic](cold-nodes.md)
+- [The cost of a task, on the node and on the worker](replay-cost.md)
 - [The cost of a long run's event in steady state](long-run-cost.md)
 - [Appending to a run, and touching a payload once](appending-runs.md)
 - [The latency tail on two cores](tail-latency.md)
@@ -189,4 +196,5 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Trial: a return-and-refund flow](return-and-refund-trial.md)
 - [Fuzzing the engine](engine-fuzzer.md)
 - [Review of the tests and promises that 0.5.0 changed](review-of-changed-tests-0.5.0.md)
+- [Review of the tests that the work on speed changed](review-of-changed-tests-speed.md)
 - [One workload for features together](combined-workload.md)

@@ -119,7 +119,7 @@ class ScenarioTest {
       reason = "journal/seeds-of-the-release.md#open-failures",
       messagePattern = "zone: a send got \\w+ after 5\\d{3} ms")
   void commandsAreAnsweredWithin5SecondsWhileSaturatedNodesBecomeSlowInTurn() {
-    Simulation.run(Scenario.ZONE_SATURATION, 7_114, null);
+    Simulation.run(Scenario.ZONE_SATURATION, 7_105, null);
   }
 
   @Test
