@@ -2,15 +2,17 @@
 
 Found by an independent tester, a model, in 438ca016.
 
-Status: open
+Status: partly fixed
 
 **How it showed.** A worker was killed during `charge`. The next build recorded version 0, and failed the run before that step. After a reset to
 position 0 without force, the run recorded version 1 and executed `charge-v2`. Likewise a reset dropped a marker of version 1 whose step was lost,
 and the run took version 2.
 
-**Cause.** `ResetPlan` sets `mayHaveLostStep` only for a parked run. For a failed run, `ResetVersions.selectPassed` ends at the last recorded
-operation, so the reset neither keeps a later marker nor needs force to discard it.
+**Cause.** Only a parked run counted as one that may have lost a step. For a failed run, the reset stopped at the last recorded
+operation, so it neither kept a later marker nor needed force to discard it.
 
-**Fix.** None was built. The tester proposed that a failing commit stores whether the run may have lost a task.
+**Fix.** A reset now keeps every discarded marker, and needs force or a chosen version to discard one above 0. A run that failed before its call has no marker, and
+still takes the latest version. For that, the tester proposed that a failing commit stores whether the run may have lost a task. That was not built.
 
-**Test.** `VersionChoiceTest.resetOfAFailedRunKeepsTheOldBranchOfALostStep` and `resetOfAFailedRunKeepsTheMarkerOfALostStep` are expected to fail.
+**Test.** `VersionChoiceTest.resetOfAFailedRunKeepsTheOldBranchOfALostStep` and `resetOfAFailedRunKeepsTheMarkerOfALostStep` show the fix.
+`resetOfARunThatFailedBeforeTheCallKeepsTheOldBranchOfALostStep` is expected to fail.

@@ -12,11 +12,11 @@ public final class PrecedingEntries {
   private PrecedingEntries() {}
 
   /**
-   * Adds the entries that a reset discards, and the versions of the markers among the first {@code
-   * passedCount} of them. All of them precede the markers that earlier resets have discarded.
+   * Adds the entries that a reset discards, and the versions of the markers among them. All of them
+   * precede the markers that earlier resets have discarded.
    */
   public static void addDiscarded(
-      VersionConstraints.Builder constraints, List<HistoryEntry> discarded, int passedCount) {
+      VersionConstraints.Builder constraints, List<HistoryEntry> discarded) {
     List<Integer> hashes = new ArrayList<>();
     int addedCount = (int) discarded.stream().filter(PrecedingEntries::isCounted).count();
     for (String changeId : List.copyOf(constraints.getVersionsMap().keySet())) {
@@ -25,13 +25,11 @@ public final class PrecedingEntries {
           changeId,
           addedCount + constraints.getPrecedingEntryCountsOrDefault(changeId, 0));
     }
-    for (int index = 0; index < discarded.size(); index++) {
-      HistoryEntry entry = discarded.get(index);
+    for (HistoryEntry entry : discarded) {
       MarkerEntry marker = entry.getMarker();
       if (isCounted(entry)) {
         hashes.add(hashEntry(entry));
-      } else if (index < passedCount
-          && marker.getKind() == MarkerKind.MARKER_KIND_VERSION
+      } else if (marker.getKind() == MarkerKind.MARKER_KIND_VERSION
           && constraints.getVersionsCount() < Limits.MAX_NAME_COUNT) {
         constraints.putVersions(marker.getName(), (int) marker.getValue());
         setCount(constraints, marker.getName(), hashes.size());

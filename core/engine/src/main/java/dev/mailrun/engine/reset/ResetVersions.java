@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a run on its branches across a reset. Even a failed attempt may have had its effect, which
- * only the same step with the same idempotency key does not repeat. So up to the last discarded
- * attempt or delivery, each change has the version of its discarded marker, from the marker's
+ * only the same step with the same idempotency key does not repeat, and a lost task may have begun
+ * one without an entry. So each change has the version of its discarded marker, from the marker's
  * position on. The run also keeps the discarded operations until it has repeated them, because each
  * may be in the old branch of a change without a marker. {@link VersionRules#findRequiredVersion}
  * decides those changes.
@@ -56,7 +56,7 @@ final class ResetVersions {
     if (request.getForce() || !context.rules().constrainsVersions()) {
       return;
     }
-    for (MarkerEntry marker : listMarkers(selectPassed(plan))) {
+    for (MarkerEntry marker : listMarkers(plan.getDiscarded())) {
       if (marker.getValue() != 0
           && !marker.getRetired()
           && !marker.getName().equals(request.getChosenVersion().getName())) {
@@ -74,8 +74,6 @@ final class ResetVersions {
     }
     VersionConstraints.Builder constraints = run.record.getVersionConstraints().toBuilder();
     List<HistoryEntry> discarded = plan.getDiscarded();
-    boolean hasPassedAll =
-        constraints.getStepStarted() || constraints.getDiscardedOperationHashesCount() > 0;
     if (constraints.getStepStarted()
         || (plan.mayHaveLostStep() && !discarded.stream().allMatch(HistoryEntry::hasMarker))) {
       RunConstraints.discardLostTasks(constraints, run.record, context.now());
@@ -91,8 +89,7 @@ final class ResetVersions {
     if (!discarded.isEmpty()) {
       constraints.setNextStepName(plan.getRetainedGroup() == null ? findFirstStep(discarded) : "");
     }
-    PrecedingEntries.addDiscarded(
-        constraints, discarded, (hasPassedAll ? discarded : selectPassed(plan)).size());
+    PrecedingEntries.addDiscarded(constraints, discarded);
     StepGroup retained = plan.getRetainedGroup();
     if (retained != null) {
       for (HistoryEntry entry : retained.createFirstRound()) {
@@ -144,11 +141,6 @@ final class ResetVersions {
         .findFirst()
         .map(VersionRules::getStepName)
         .orElse("");
-  }
-
-  /** Returns the discarded entries after which a step or delivery may have begun. */
-  private static List<HistoryEntry> selectPassed(ResetPlan plan) {
-    return plan.mayHaveLostStep() ? plan.getDiscarded() : selectExecuted(plan.getDiscarded());
   }
 
   /** Returns the entries up to the last one that may have had an effect outside the run. */

@@ -278,9 +278,6 @@ class VersionChoiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/reset-of-failed-run-forgets-lost-step.md",
-      messagePattern = "version after the reset.*actual:\\s+1\\s")
   void resetOfAFailedRunKeepsTheOldBranchOfALostStep() {
     loseTask(TestWorker.createHello("old"), createWaitCommit());
     loseTask(
@@ -293,9 +290,6 @@ class VersionChoiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/reset-of-failed-run-forgets-lost-step.md",
-      messagePattern = "required version after the reset.*actual:\\s+-1\\s")
   void resetOfAFailedRunKeepsTheMarkerOfALostStep() {
     loseTask(createDeclaringHello(), createWaitCommit());
     loseTask(createDeclaringHello(), addMarker(CommitTask.newBuilder(), 1));
@@ -303,14 +297,33 @@ class VersionChoiceTest {
     loseTask(
         createDeclaringHello().setBuildId("failing"),
         CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Invalid")));
+    var unforced = ResetRun.newBuilder().setPosition(1).setRequestToken(++resetCount);
+    var refusal = harness.submit(Command.newBuilder().setRunId("run").setReset(unforced).build());
+    harness.advanceMillis(50);
+    assertThat(refusal.get().getCode()).isEqualTo(ResultCode.RESULT_CODE_RESET_REFUSED);
 
-    reset(ResetRun.newBuilder().setPosition(1));
+    reset(ResetRun.newBuilder().setPosition(1).setForce(true));
 
     Task task = loseTask(createDeclaringHello().setBuildId("rollback"), null);
     assertThat(task.getHistoryLength()).isOne();
     assertThat(VersionRules.findRequiredVersion(task.getVersionConstraints(), CHANGE_ID))
         .as("the required version after the reset")
         .isIn(1, VersionRules.UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/reset-of-failed-run-forgets-lost-step.md",
+      messagePattern = "version after the reset.*actual:\\s+1\\s")
+  void resetOfARunThatFailedBeforeTheCallKeepsTheOldBranchOfALostStep() {
+    loseTask(TestWorker.createHello("old"), createWaitCommit());
+    loseTask(
+        createDeclaringHello().setBuildId("failing"),
+        CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Invalid")));
+
+    reset(ResetRun.newBuilder().setPosition(0));
+
+    assertThat(passChange()).as("the version after the reset").isIn(0, PARKED);
   }
 
   private static CommitTask.Builder createWaitCommit() {
