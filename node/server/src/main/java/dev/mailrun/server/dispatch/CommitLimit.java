@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Holds back new tasks while the loop is saturated and has more commits queued than it answers in a
- * period. Workers' credits allow thousands more, and every send would wait behind those. A run
+ * few periods. Workers' credits allow thousands more, and every send would wait behind those. A run
  * loses nothing by waiting for its task instead, because its events are already stored. A queue in
  * front of a slow disk or network holds nothing back. Nor does a loop that paced work fills: that
  * work would take the capacity of the held tasks. See journal/cold-nodes.md.
@@ -63,7 +63,7 @@ final class CommitLimit {
    * less than an equal share of the limit always may.
    */
   boolean canStartTask(int ownCount) {
-    double limit = Math.max(meanAnswerCount, MIN_LIMIT);
+    double limit = Math.max(MEAN_PERIOD_COUNT * meanAnswerCount, MIN_LIMIT);
     // A task commits a little later, so all held tasks would otherwise start at once.
     int expectedCount =
         queuedCount + (hasHeldTask || hasHeldTaskInLastPeriod ? uncommittedTaskCount : 0);

@@ -109,8 +109,8 @@ class CommitLimitTest {
   }
 
   @Test
-  void fastNodeMayQueueTheCommitsOfOnePeriod() {
-    CommitLimit limit = createFullLimit(21 * QUEUED_COUNT);
+  void fastNodeMayQueueTheCommitsOfFourPeriods() {
+    CommitLimit limit = createFullLimit(6 * QUEUED_COUNT);
 
     assertThat(limit.canStartTask(QUEUED_COUNT)).isTrue();
   }
