@@ -82,6 +82,8 @@ An earlier run of 0.4.0 had 12 s and 5%. **The target of 3 s is missed by a seco
 The first 15 s borrow from the handlers, and the rest pays that back. The sustained rate of these nodes was not measured, nor was 0.3.0. On nodes of two cores, the workers and the generator lacked
 the cores for a valid run. Nodes of one core that got 14,000 sends/s from their start stayed uncompiled, and acknowledged 6,300 a second after 30 s.
 
+Storms and overloads needed [three corrections](performance-0.5.0.md#holding-tasks-back-broke-storms-and-overload) of that limit.
+
 ## Not kept
 
 None of these needed code, so there is no commit. Each is one run of the whole cluster at 17,000 sends/s, unless noted.

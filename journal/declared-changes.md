@@ -106,7 +106,7 @@ without a marker until it continues as new, even under the same build. That incl
 takes a shorter path to a discarded marker parks too. A run whose discarded iterations took both branches has no right choice.
 
 The rule for lost tasks still trusts a call that the partition has seen. If one build makes it only on another path and loses a task in the old
-branch, and the next build extends the call to that path, the run takes the new branch. That follows from the code, and was not tested. Only a commit before every step would record the difference.
+branch, and the next build extends the call to that path, the run takes the new branch. A tester has [shown that](bugs/lost-task-trusts-call-of-another-run.md). Only a commit before every step would record the difference.
 
 An operator's choice has a time, and [overrides only earlier evidence](bugs/versions-04-chosen-version-executes-both-branches.md). Routing the run only to builds that
 declare the change was rejected, since a disabled call is declared as well.
