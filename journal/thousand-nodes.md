@@ -53,3 +53,19 @@ referring node, whose delay is near the 1.5 s in question, or a comparison with 
 **My first version broke P7.** A path that accepts connections and then drops their bytes also has a pending handshake, so the node kept its partitions for 10 s. The simulator's `no-client-path` passed,
 and two independent runs of `verify faults` on real processes found it. The exception now applies only to a workflow that has never had a worker on the node. Cold workers that replace all earlier ones
 still move the partitions. The fifth rehearsal had the first version.
+
+### Evidence of a broken path
+
+The exception above failed [in both directions](bugs/f4-no-workers.md). Two tests had the same inputs for their first 5 s and opposite expectations, so no rule on the node could pass both.
+
+| Option | Verdict |
+|---|---|
+| Any responsive worker, of whatever workflow, proves the path | Not built. The workers of one workflow can be in a network of their own |
+| Transfer only the partitions whose follower has a worker | Not built. During a cold worker's handshakes, that still moves most of them, to wait for the same worker |
+| Carry a worker's session through the referring node | Not built. It needs no handshake by the worker, but as many by that node, which has one core, and a second protocol for leases and credits |
+| The worker reports that it is busy, which suspends the count | Not built. Gossip about a dead worker, a lost referral and a stalled worker would still count as a broken path |
+| **The worker reports a failed attempt, and the verdict needs that** | Chosen. It counts a second of silence without the time in its own queue. That second runs beside the node's 1.5 s, so the delay that I had feared does not add to it |
+
+That leaves the leaderships alone, but the survivor of two workers still needed up to 1,000 handshakes of 6 ms before the last node's tasks could start.
+So a node that has had a task in the last 30 s, and has one responsive worker, asks for a second. It asks only the peers whose gossip it receives: no connection between nodes opens for it,
+and the requests spread no faster than the worker attaches. A workflow that few nodes use may get no second worker this way, and then needs few handshakes.

@@ -37,6 +37,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -76,6 +77,7 @@ public final class Dispatcher {
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
   private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
   private @Nullable CommandRouter router;
+  private @Nullable BiConsumer<WorkerSession, List<String>> failedReferralListener;
   private long turnStartNanos;
   private long lastActivityNanos;
   private long pauseRecoveryEndNanos;
@@ -216,8 +218,9 @@ public final class Dispatcher {
     reconnectPeriod.addPendingHandshakes(countDelta);
   }
 
-  boolean hasPendingHandshake() {
-    return reconnectPeriod.hasPendingHandshake();
+  /** {@code listener} gets a worker and the client addresses that it was referred to in vain. */
+  void setFailedReferralListener(BiConsumer<WorkerSession, List<String>> listener) {
+    failedReferralListener = listener;
   }
 
   public void onLeadershipStart(Leadership leadership) {
@@ -332,6 +335,9 @@ public final class Dispatcher {
     if (frame.getRoundTripMillis() > 0 && session.isAttached()) {
       session.roundTripMillis = frame.getRoundTripMillis();
       session.getWorkflows().forEach(workflow -> getPool(workflow).updateMinRoundTrip());
+    }
+    if (frame.getUnreachableAddressesCount() > 0 && failedReferralListener != null) {
+      failedReferralListener.accept(session, frame.getUnreachableAddressesList());
     }
 
     for (SuspectReport report : frame.getSuspectReportsList()) {
@@ -453,13 +459,15 @@ public final class Dispatcher {
         : null;
   }
 
-  /** Returns whether a worker of {@code pool} has not missed its heartbeat. */
-  boolean hasResponsiveWorker(WorkerPool pool) {
+  /** Returns the workers of {@code pool} that have not missed their heartbeat. */
+  List<WorkerSession> listResponsiveWorkers(WorkerPool pool) {
     long nowNanos = loop.getNanoTime();
-    return pool.hasWorker(
-        worker ->
-            nowNanos - requireNonNull(lastFrameNanosBySession.get(worker))
-                < HEARTBEAT_TIMEOUT_NANOS);
+    return pool.getSessions().stream()
+        .filter(
+            worker ->
+                nowNanos - requireNonNull(lastFrameNanosBySession.get(worker))
+                    < HEARTBEAT_TIMEOUT_NANOS)
+        .toList();
   }
 
   /**

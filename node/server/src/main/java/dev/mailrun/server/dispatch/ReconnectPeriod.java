@@ -51,10 +51,6 @@ final class ReconnectPeriod {
     pendingHandshakeCount += countDelta;
   }
 
-  boolean hasPendingHandshake() {
-    return pendingHandshakeCount > 0;
-  }
-
   /** A worker without tasks counts only if its handshake may have delayed a pending one. */
   void onWorkerAttached(boolean mayHoldTasks) {
     if (!mayHoldTasks && pendingHandshakeCount == 0) {

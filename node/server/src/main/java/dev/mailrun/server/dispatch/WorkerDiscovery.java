@@ -17,7 +17,6 @@ import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,8 +31,9 @@ import java.util.random.RandomGenerator;
  * those nodes, which each tell up to two workers to attach. No controller takes part.
  *
  * <p>Gossip goes to the nodes at power-of-four distances in the map's node list, so a node has at
- * most ten such peers in a cluster of 1,000, and news crosses it in a few seconds. A node prefers
- * sightings of different workers, so that it need not wait for news when its worker dies.
+ * most ten such peers in a cluster of 1,000, and news crosses it in a few seconds. A node keeps two
+ * workers of each workflow that it uses, and prefers sightings of different workers, so that it
+ * need not wait for a handshake or for news when one dies.
  *
  * <p>Each build has sightings of its own, so that a node finds the few workers of a canary for a
  * run whose version marker its own workers lack.
@@ -49,31 +49,20 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   private static final int MAX_BUILDS_PER_WORKFLOW = 8;
   private static final int MAX_AGE_ROUNDS = 60;
 
-  /** A referred or restarted worker opens its connection in fewer rounds than this. */
-  private static final int UNREACHABLE_ROUNDS = 3;
-
-  /** The timeout of a TLS handshake. */
-  private static final int MAX_HANDSHAKE_ROUNDS = 20;
+  /** Of the state machine and of the worker protocol: with standbys and failed referrals. */
+  private static final int FIRST_VERSION_WITH_REPORTS = 5;
 
   private final EventLoop loop;
   private final RandomGenerator random;
   private final PeerMessenger messenger;
   private final Dispatcher dispatcher;
   private final Map<String, List<WorkerSighting>> sightingsByWorkflow = new LinkedHashMap<>();
-  private Set<String> sightedWorkflows = new HashSet<>();
-  private Set<String> previouslySightedWorkflows = Set.of();
-
-  /** The recent rounds in which workers answered other nodes, and none answered this one. */
-  private final Map<String, Integer> missedRoundsByWorkflow = new HashMap<>();
-
+  private final WorkerReachability reachability = new WorkerReachability();
   private List<NodeInfo> nodes = List.of();
   private List<Integer> gossipPeerIds = List.of();
   private int nodeId;
   private int stateMachineVersion;
   private long roundCount;
-
-  /** The consecutive rounds at which a connection to the client port had not sent its hello. */
-  private long handshakeRoundCount;
 
   public WorkerDiscovery(
       EventLoop loop, RandomGenerator random, PeerMessenger messenger, Dispatcher dispatcher) {
@@ -85,6 +74,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   public void start() {
     messenger.register(PeerChannel.DISPATCH, this);
+    dispatcher.setFailedReferralListener(this::reportFailedReferrals);
     // If nodes that start together shared a phase, some rounds would get no gossip and others two.
     loop.schedule(random.nextLong(ROUND_NANOS), this::runRound);
   }
@@ -109,7 +99,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   /** Returns whether the workers of a workflow that this node needs reach only other nodes. */
   public boolean isUnreachable() {
-    return missedRoundsByWorkflow.values().stream().anyMatch(count -> count >= UNREACHABLE_ROUNDS);
+    return reachability.isUnreachable();
   }
 
   /**
@@ -118,7 +108,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
    */
   public boolean requestLeadersWorker(String workflow, int leaderNodeId) {
     WorkerPool pool = dispatcher.findPool(workflow);
-    if (pool != null && dispatcher.hasResponsiveWorker(pool)) {
+    if (pool != null && !dispatcher.listResponsiveWorkers(pool).isEmpty()) {
       return true;
     }
     var request = DiscoveryMessage.newBuilder().addRequestedWorkflows(workflow).build();
@@ -131,7 +121,6 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     if (!nodes.isEmpty() && ++roundCount * ROUND_MILLIS > computeDiscoveryMillis()) {
       dispatcher.onWorkflowsDiscovered();
     }
-    handshakeRoundCount = dispatcher.hasPendingHandshake() ? handshakeRoundCount + 1 : 0;
     List<WorkerSighting> gossip = new ArrayList<>();
     for (WorkerPool pool : dispatcher.listPools()) {
       List<WorkerSighting> sightings = getSightings(pool.workflow);
@@ -139,47 +128,77 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
       sightings.removeIf(sighting -> sighting.getAgeRounds() > MAX_AGE_ROUNDS);
       gossip.addAll(sightings);
       pool.hasRemoteWorker = sightings.stream().anyMatch(this::isRecent);
-      boolean served = dispatcher.hasResponsiveWorker(pool);
-      if (served) {
-        addLocalSightings(pool, gossip);
-      }
+      List<WorkerSession> workers = dispatcher.listResponsiveWorkers(pool);
+      addLocalSightings(pool.workflow, workers, gossip);
       requestBuilds(pool, sightings);
       boolean starved = pool.pollStarved();
-      if (served) {
-        pool.hasBeenServed = true;
-        missedRoundsByWorkflow.remove(pool.workflow);
-      } else if (!mayFirstWorkerBeConnecting(pool)) {
-        countMissedRound(pool.workflow, starved || !pool.getSessions().isEmpty());
+      if (workers.isEmpty()) {
+        reachability.recordRoundWithoutWorker(
+            pool.workflow,
+            /* needsWorker= */ starved || !pool.getSessions().isEmpty(),
+            /* assumesFailure= */ sightings.stream()
+                .anyMatch(sighting -> isRecent(sighting) && !sighting.getReportsFailures()));
+      } else {
+        reachability.recordResponsiveWorker(pool.workflow);
       }
-      if (starved || missedRoundsByWorkflow.containsKey(pool.workflow)) {
+      if (++pool.idleRoundCount <= MAX_AGE_ROUNDS && workers.size() == 1) {
+        requestStandby(workers.getFirst(), sightings);
+      }
+      if (starved || reachability.isWorkerAbsent(pool.workflow)) {
         requestWorker(pool, sightings);
       } else if (sightings.isEmpty() && pool.getSessions().isEmpty() && !pool.hasAssignments()) {
         sightingsByWorkflow.remove(pool.workflow);
         dispatcher.removePool(pool);
       }
     }
-    previouslySightedWorkflows = sightedWorkflows;
-    sightedWorkflows = new HashSet<>();
+    reachability.endRound();
     for (DiscoveryMessage message : SightingCodec.encodeSightings(gossip, stateMachineVersion)) {
       sendToNodes(gossipPeerIds, message);
     }
   }
 
-  private void addLocalSightings(WorkerPool pool, List<WorkerSighting> gossip) {
-    pool.getSessions().stream()
+  private void addLocalSightings(
+      String workflow, List<WorkerSession> workers, List<WorkerSighting> gossip) {
+    workers.stream()
         .collect(groupingBy(worker -> worker.hello.getBuildId(), LinkedHashMap::new, toList()))
-        .entrySet()
+        .values()
         .stream()
         .limit(MAX_BUILDS_PER_WORKFLOW)
-        .forEach(
-            build ->
-                gossip.add(
-                    WorkerSighting.newBuilder()
-                        .setWorkflow(pool.workflow)
-                        .setNodeId(nodeId)
-                        .setBuildId(build.getKey())
-                        .setWorkerHash(pickRandom(build.getValue()).hello.getWorkerId().hashCode())
-                        .build()));
+        .forEach(ofBuild -> gossip.add(createSighting(workflow, pickRandom(ofBuild))));
+  }
+
+  private WorkerSighting createSighting(String workflow, WorkerSession worker) {
+    return WorkerSighting.newBuilder()
+        .setWorkflow(workflow)
+        .setNodeId(nodeId)
+        .setBuildId(worker.hello.getBuildId())
+        .setWorkerHash(computeWorkerHash(worker))
+        .setReportsFailures(
+            Math.min(stateMachineVersion, worker.hello.getProtocolVersion())
+                >= FIRST_VERSION_WITH_REPORTS)
+        .build();
+  }
+
+  private static int computeWorkerHash(WorkerSession worker) {
+    return worker.hello.getWorkerId().hashCode();
+  }
+
+  /**
+   * Asks for a second worker, so that the death of {@code onlyWorker} delays no task. Otherwise the
+   * survivor of two workers would need a handshake with most nodes at once. Only a node that has
+   * sent its own sighting in the last round is asked, so no peer connection opens for this.
+   */
+  private void requestStandby(WorkerSession onlyWorker, List<WorkerSighting> sightings) {
+    List<WorkerSighting> candidates =
+        sightings.stream()
+            .filter(sighting -> sighting.getAgeRounds() == 1)
+            .filter(sighting -> sighting.getWorkerHash() != computeWorkerHash(onlyWorker))
+            .toList();
+    if (!candidates.isEmpty() && stateMachineVersion >= FIRST_VERSION_WITH_REPORTS) {
+      WorkerSighting standby = pickRandom(candidates);
+      var request = DiscoveryMessage.newBuilder().addRequestedStandbys(standby).build();
+      messenger.send(standby.getNodeId(), PeerChannel.DISPATCH, request);
+    }
   }
 
   /** Tells {@code pool} the builds that only other nodes have, and asks for those that it needs. */
@@ -218,31 +237,6 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   }
 
   /**
-   * A worker that is referred to hundreds of nodes connects to all at once, and then needs seconds
-   * for the handshakes. It reaches this node, and a successor would be waiting for it too. After
-   * the loss of a worker, a pending handshake proves nothing: a proxy accepts connections on a
-   * broken path.
-   */
-  private boolean mayFirstWorkerBeConnecting(WorkerPool pool) {
-    return !pool.hasBeenServed
-        && handshakeRoundCount > 0
-        && handshakeRoundCount <= MAX_HANDSHAKE_ROUNDS;
-  }
-
-  /**
-   * Counting starts only if {@code needsWorker}, but continues after the leaderships have left. One
-   * round without a sighting is no evidence: jitter can move a peer's gossip into the next round.
-   */
-  private void countMissedRound(String workflow, boolean needsWorker) {
-    int count = missedRoundsByWorkflow.getOrDefault(workflow, 0);
-    if (sightedWorkflows.contains(workflow) && (needsWorker || count > 0)) {
-      missedRoundsByWorkflow.put(workflow, Math.min(count + 1, 2 * UNREACHABLE_ROUNDS));
-    } else if (!previouslySightedWorkflows.contains(workflow)) {
-      missedRoundsByWorkflow.compute(workflow, (_, _) -> count > 1 ? count - 1 : null);
-    }
-  }
-
-  /**
    * A node without a worker asks every source, because any of them may have lost its own. Without a
    * sighting it asks its gossip peers: a node that the map lists as dead receives no gossip.
    */
@@ -274,6 +268,15 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     for (WorkerSighting build : message.getRequestedBuildsList()) {
       referWorker(build.getWorkflow(), createBuildFilter(build), senderId);
     }
+    for (WorkerSighting standby : message.getRequestedStandbysList()) {
+      referWorker(
+          standby.getWorkflow(),
+          worker -> computeWorkerHash(worker) == standby.getWorkerHash(),
+          senderId);
+    }
+    if (message.getUnreachableWorkflowHashesCount() > 0) {
+      reachability.recordFailedAttempt(new HashSet<>(message.getUnreachableWorkflowHashesList()));
+    }
   }
 
   private void addSighting(WorkerSighting sighting) {
@@ -283,7 +286,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     }
     List<WorkerSighting> sightings = getSightings(sighting.getWorkflow());
     if (sightings.stream().allMatch(old -> old.getAgeRounds() > sighting.getAgeRounds())) {
-      sightedWorkflows.add(sighting.getWorkflow());
+      reachability.recordSighting(sighting.getWorkflow());
     }
     Predicate<WorkerSighting> isSameBuild = old -> old.getBuildId().equals(sighting.getBuildId());
     Predicate<WorkerSighting> isSameSource =
@@ -315,10 +318,13 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
 
   private void referWorker(String workflow, Predicate<WorkerSession> filter, int starvedNodeId) {
     WorkerPool pool = dispatcher.findPool(workflow);
-    if (pool == null || !pool.hasWorker(filter)) {
+    List<WorkerSession> workers =
+        pool == null
+            ? List.of()
+            : dispatcher.listResponsiveWorkers(pool).stream().filter(filter).toList();
+    if (workers.isEmpty()) {
       return;
     }
-    List<WorkerSession> workers = pool.getSessions().stream().filter(filter).toList();
     List<WorkerSession> available =
         workers.stream().filter(worker -> worker.canTakeTask(workflow)).toList();
     // A busy worker is referred too, since the available ones may not reach the starved node.
@@ -333,6 +339,21 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     nodes.stream()
         .filter(node -> node.getId() == starvedNodeId)
         .forEach(node -> worker.link.sendAttachAddress(node.getClientAddress()));
+  }
+
+  private void reportFailedReferrals(WorkerSession worker, List<String> clientAddresses) {
+    if (stateMachineVersion < FIRST_VERSION_WITH_REPORTS) {
+      return;
+    }
+    Set<String> addresses = new HashSet<>(clientAddresses);
+    var report = DiscoveryMessage.newBuilder();
+    worker.getWorkflows().forEach(name -> report.addUnreachableWorkflowHashes(name.hashCode()));
+    sendToNodes(
+        nodes.stream()
+            .filter(node -> node.getId() != nodeId && addresses.contains(node.getClientAddress()))
+            .map(NodeInfo::getId)
+            .toList(),
+        report.build());
   }
 
   private List<WorkerSighting> getSightings(String workflow) {

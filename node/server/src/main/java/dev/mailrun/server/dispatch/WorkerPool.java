@@ -33,8 +33,8 @@ final class WorkerPool {
    */
   boolean hasRemoteWorker = true;
 
-  /** Whether any round of gossip has found a responsive worker on this node. */
-  boolean hasBeenServed;
+  /** The rounds of gossip since the last assignment. */
+  long idleRoundCount = Integer.MAX_VALUE;
 
   private final TaskMemory memory;
   private final CommitLimit commitLimit;
@@ -153,6 +153,7 @@ final class WorkerPool {
   /** Counts a task of {@code sizeBytes} that one of the pool's workers now holds. */
   void addAssignment(Assignment assignment, int sizeBytes) {
     starved = false;
+    idleRoundCount = 0;
     assignmentCount++;
     commitLimit.recordTask();
     addAssignmentBytes(TaskMemory.computeAssignmentBytes(assignment.runId));

@@ -22,7 +22,6 @@ import dev.mailrun.server.dispatch.wire.DiscoveryMessage;
 import dev.mailrun.server.dispatch.wire.WorkerSighting;
 import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.environment.NodeMetrics;
-import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.ManualEventLoop;
 import dev.mailrun.transport.TurnScheduler;
 import dev.mailrun.transport.peer.PeerChannel;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -48,10 +48,14 @@ class WorkerDiscoveryTest {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final int SUBSET_SIZE = 4;
 
+  /** The longest time that the SDK takes, as {@code ReferralsTest} checks. */
+  private static final long REPORT_DELAY_NANOS = MILLISECONDS.toNanos(1_500);
+
   private final ManualEventLoop loop = new ManualEventLoop();
   private final Random random = new Random(1);
   private final List<FakeNode> nodes = new ArrayList<>();
   private int stateMachineVersion = 5;
+  private boolean hasTasks;
   private int maxMessageBytes;
   private long sentBytes;
 
@@ -75,6 +79,8 @@ class WorkerDiscoveryTest {
       loop.schedule(POLL_INTERVAL_NANOS, this::pollRuns);
       if (!hasWorker()) {
         pool.markStarved();
+      } else if (hasTasks) {
+        pool.idleRoundCount = 0;
       }
     }
 
@@ -117,14 +123,17 @@ class WorkerDiscoveryTest {
     boolean killed;
     long handshakeNanos;
 
+    /** The nodes to which the worker's connections carry no data. */
+    Predicate<FakeNode> isBlocked = _ -> false;
+
     FakeWorker(String workerId) {
-      this(workerId, "old");
+      this(workerId, "old", Limits.WORKER_PROTOCOL_VERSION);
     }
 
-    FakeWorker(String workerId, String buildId) {
+    FakeWorker(String workerId, String buildId, int protocolVersion) {
       hello =
           WorkerHello.newBuilder()
-              .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
+              .setProtocolVersion(protocolVersion)
               .setBuildId(buildId)
               .setWorkerId(workerId)
               .addWorkflows(WORKFLOW)
@@ -187,13 +196,17 @@ class WorkerDiscoveryTest {
     @Override
     public void sendAttachAddress(String clientAddress) {
       FakeNode node = nodes.get(Integer.parseInt(clientAddress) - 1);
-      node.dispatcher.addPendingHandshakes(1);
-      loop.schedule(
-          LATENCY_NANOS + handshakeNanos,
-          () -> {
-            node.dispatcher.addPendingHandshakes(-1);
-            attachTo(node);
-          });
+      if (!isBlocked.test(node)) {
+        loop.schedule(LATENCY_NANOS + handshakeNanos, () -> attachTo(node));
+      } else if (hello.getProtocolVersion() >= 5) {
+        loop.schedule(REPORT_DELAY_NANOS, () -> reportFailure(clientAddress));
+      }
+    }
+
+    void reportFailure(String clientAddress) {
+      Map.Entry<FakeNode, WorkerSession> referrer = sessions.entrySet().iterator().next();
+      var frame = ClientFrame.newBuilder().addUnreachableAddresses(clientAddress).build();
+      referrer.getKey().dispatcher.handleWorkerFrame(referrer.getValue(), frame);
     }
   }
 
@@ -256,32 +269,83 @@ class WorkerDiscoveryTest {
   }
 
   @Test
-  void nodeIsUnreachableIfItsHandshakesNeverComplete() {
-    startNodes(10);
-    new FakeWorker("blocked").handshakeNanos = SECONDS.toNanos(60);
+  void noNodeIsUnreachableWhileTheReplacementOfItsWorkerIsBusyWithItsHandshakes() {
+    startNodes(100);
+    var worker = new FakeWorker("first");
+    measureAttachmentMillis();
+    loop.advance(SECONDS.toNanos(5));
+    new FakeWorker("cold").handshakeNanos = SECONDS.toNanos(6);
+    worker.kill();
 
-    loop.advance(SECONDS.toNanos(16));
-
-    assertThat(nodes)
-        .filteredOn(node -> !node.hasWorker())
-        .hasSize(nodes.size() - SUBSET_SIZE)
-        .allMatch(node -> node.discovery.isUnreachable());
+    for (int pollCount = 0; pollCount < 200; pollCount++) {
+      loop.advance(POLL_INTERVAL_NANOS);
+      assertThat(nodes).noneMatch(node -> node.discovery.isUnreachable());
+    }
+    assertThat(nodes).allMatch(FakeNode::hasWorker);
   }
 
   @Test
-  void nodeThatLosesItsWorkerIsUnreachableDespitePendingHandshakes() {
+  void deathOfOneOfTwoWorkersLeavesNoneOfAThousandNodesWithoutAWorker() {
+    hasTasks = true;
+    startNodes(1_000);
+    var workers = new ArrayList<>(List.of(new FakeWorker("first"), new FakeWorker("second")));
+    for (int killCount = 0; killCount < 2; killCount++) {
+      workers.getLast().handshakeNanos = SECONDS.toNanos(1);
+      loop.advance(SECONDS.toNanos(28));
+      workers.removeFirst().kill();
+
+      assertThat(nodes).allMatch(FakeNode::hasWorker);
+      workers.add(new FakeWorker("replacement-" + killCount));
+    }
+  }
+
+  @Test
+  void nodeWithoutTasksAsksForNoSecondWorker() {
+    startNodes(40);
+    nodes.forEach(new FakeWorker("first")::attachTo);
+    loop.advance(SECONDS.toNanos(1));
+    var second = new FakeWorker("second");
+
+    loop.advance(SECONDS.toNanos(10));
+
+    assertThat(second.sessions).hasSize(SUBSET_SIZE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 5", "5, 4", "4, 5"})
+  void nodeThatLosesItsPathIsUnreachableUntilAWorkerAttaches(int version, int protocolVersion) {
+    stateMachineVersion = version;
     startNodes(10);
-    var worker = new FakeWorker("disconnected");
+    var worker = new FakeWorker("disconnected", "old", protocolVersion);
     loop.advance(SECONDS.toNanos(5));
     FakeNode node = nodes.getFirst();
     assertThat(node.hasWorker()).isTrue();
 
-    worker.handshakeNanos = SECONDS.toNanos(60);
+    worker.isBlocked = node::equals;
     node.dispatcher.detach(worker.sessions.remove(node));
     loop.advance(SECONDS.toNanos(3));
+    assertThat(nodes).filteredOn(other -> other.discovery.isUnreachable()).containsExactly(node);
 
-    assertThat(node.dispatcher.hasPendingHandshake()).isTrue();
-    assertThat(node.discovery.isUnreachable()).isTrue();
+    worker.isBlocked = _ -> false;
+    loop.advance(MILLISECONDS.toNanos(1_100));
+    assertThat(node.discovery.isUnreachable()).isFalse();
+  }
+
+  @Test
+  void failedAttemptOfAnotherWorkflowsWorkerIsNoEvidence() {
+    startNodes(10);
+    var worker = new FakeWorker("cold");
+    worker.handshakeNanos = SECONDS.toNanos(60);
+    loop.advance(SECONDS.toNanos(5));
+    Dispatcher referrer = worker.sessions.keySet().iterator().next().dispatcher;
+    var hello = WorkerHello.newBuilder().addWorkflows("other").build();
+    var report = ClientFrame.newBuilder();
+    nodes.forEach(node -> report.addUnreachableAddresses("" + node.nodeId));
+
+    referrer.handleWorkerFrame(referrer.attach(worker, hello), report.build());
+    loop.advance(SECONDS.toNanos(1));
+
+    assertThat(nodes).noneMatch(node -> node.discovery.isUnreachable());
   }
 
   @Test
@@ -305,18 +369,17 @@ class WorkerDiscoveryTest {
 
   /** A proxy may accept connections and carry no data. P7 gives the handler 5 s. */
   @Test
-  @ExpectedToFail(
-      reason = "Before the first worker, a pending handshake suspends the detection for 10 s",
-      messagePattern = "unreachable nodes after 5 s")
   void nodeIsUnreachableWithinFiveSecondsIfItsConnectionsCarryNoData() {
     startNodes(10);
-    new FakeWorker("blocked").handshakeNanos = SECONDS.toNanos(60);
+    new FakeWorker("blocked").isBlocked = _ -> true;
 
     loop.advance(SECONDS.toNanos(5));
 
     assertThat(nodes.stream().filter(node -> node.discovery.isUnreachable()).count())
         .as("unreachable nodes after 5 s")
         .isEqualTo(nodes.size() - SUBSET_SIZE);
+    loop.advance(SECONDS.toNanos(11));
+    assertThat(nodes).allMatch(node -> node.hasWorker() != node.discovery.isUnreachable());
   }
 
   @Test
@@ -324,7 +387,7 @@ class WorkerDiscoveryTest {
     startNodes(100);
     IntStream.range(0, 100).forEach(index -> new FakeWorker("worker-" + index));
     loop.advance(SECONDS.toNanos(5));
-    var canary = new FakeWorker("canary", "new");
+    var canary = new FakeWorker("canary", "new", Limits.WORKER_PROTOCOL_VERSION);
 
     loop.advance(MILLISECONDS.toNanos(nodes.getFirst().pool.remoteBuilds.getDiscoveryMillis()));
     assertThat(nodes)

@@ -107,6 +107,7 @@ public final class NodeConnection {
   private long silenceTimeoutTicks = DEFAULT_SILENCE_TIMEOUT_NANOS / TICK_NANOS;
   private int ticksSinceReceive;
   private int ticksSinceSend;
+  private int unansweredPingTicks;
   private boolean heartbeatsEnabled;
   private boolean pingOutstanding;
   private boolean tickScheduled;
@@ -149,6 +150,11 @@ public final class NodeConnection {
   /** Returns whether the connection was closed because the node was silent. */
   public boolean hasTimedOut() {
     return timedOut;
+  }
+
+  /** Returns whether a ping, or the hello, has had no answer for the default silence timeout. */
+  public boolean isPingOverdue() {
+    return unansweredPingTicks > DEFAULT_SILENCE_TIMEOUT_NANOS / TICK_NANOS;
   }
 
   /** Sets how long the node may be silent while an answer is expected. */
@@ -284,7 +290,11 @@ public final class NodeConnection {
       return;
     }
     // The node is not silent while the next message of the handshake is this process's own.
-    if (!connection.isHandshakeQueued() && ++ticksSinceReceive > silenceTimeoutTicks) {
+    if (!connection.isHandshakeQueued()) {
+      ticksSinceReceive++;
+      unansweredPingTicks += pingOutstanding ? 1 : 0;
+    }
+    if (ticksSinceReceive > silenceTimeoutTicks) {
       timedOut = true;
       closeAsUnavailable("no answer for " + silenceTimeoutTicks * TICK_NANOS / 1_000_000 + " ms");
       return;
@@ -299,6 +309,7 @@ public final class NodeConnection {
 
   private void receiveFrame(NodeFrame frame) {
     ticksSinceReceive = 0;
+    unansweredPingTicks = 0;
     pingOutstanding = false;
     if (frame.hasNodeMillis()) {
       nodeMillis = OptionalLong.of(frame.getNodeMillis());
@@ -386,6 +397,7 @@ public final class NodeConnection {
     @Override
     public void onPartialFrame(Connection source) {
       ticksSinceReceive = 0;
+      unansweredPingTicks = 0;
     }
 
     @Override

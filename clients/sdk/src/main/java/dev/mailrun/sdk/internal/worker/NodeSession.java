@@ -135,6 +135,10 @@ final class NodeSession implements NodeConnection.Listener {
     return silentTickCount >= SILENT_AFTER_TICKS;
   }
 
+  boolean isPingOverdue() {
+    return connection.isPingOverdue();
+  }
+
   /** Returns whether the node has acknowledged nothing lately, and closing would lose no task. */
   boolean isStalled() {
     return taskCount == 0 && !hasLease();
@@ -285,6 +289,10 @@ final class NodeSession implements NodeConnection.Listener {
 
   void reportReclaimed(TaskToken leadership) {
     connection.editNextFrame().addReclaimReportsBuilder().setToken(leadership);
+  }
+
+  void reportUnreachableNode(String address) {
+    connection.editNextFrame().addUnreachableAddresses(address);
   }
 
   void requestMap(long knownVersion) {

@@ -58,6 +58,7 @@ public final class WorkerCore {
   private final WorkerHello workerHello;
   private final TaskManager tasks;
   private final NodeSelector selector;
+  private final Referrals referrals = new Referrals();
   private final NodeSession.Listener listener = new SessionListener();
   private final Map<String, NodeSession> sessions = new LinkedHashMap<>();
   private final Map<String, Backoff> backoffs = new HashMap<>();
@@ -223,6 +224,7 @@ public final class WorkerCore {
     }
     isAttached = !workerCounts.isEmpty();
     selector.adjustSubset(workerCounts);
+    referrals.reportSilentNodes(sessions);
     tasks.getCreditAllocator().onTick(sessions.values());
     tasks.onTick();
     if (tickCount % TICKS_PER_FAILURE_LOG_PERIOD == 0) {
@@ -259,6 +261,7 @@ public final class WorkerCore {
     // A stopping worker stays attached, so that a new leader waits for its tasks.
     selected.addAll(selector.select(responsiveAddresses, loop.getNanoTime()));
     backoffs.keySet().retainAll(selected);
+    referrals.retainAddresses(selected);
     for (String address : selected) {
       Backoff backoff = reclaimAddresses.contains(address) ? null : backoffs.get(address);
       if (!sessions.containsKey(address) && (backoff == null || tickCount >= backoff.retryTick())) {
@@ -388,7 +391,11 @@ public final class WorkerCore {
         adoptMap(frame.getClusterMap());
       }
       tasks.onNodeFrame(session, frame);
+      if (!frame.hasRejection()) {
+        referrals.recordAnswer(session.getAddress());
+      }
       for (String address : frame.getAttachAddressesList()) {
+        referrals.addReferral(address, session);
         selectionChanged |= selector.onAttachRequest(address, loop.getNanoTime());
       }
       if (selectionChanged) {
@@ -415,6 +422,7 @@ public final class WorkerCore {
         long retryTick =
             tickCount + Math.max(1, Math.min(failureCount, MAX_BACKOFF_TICKS) - elapsedTicks);
         backoffs.put(address, new Backoff(failureCount, retryTick));
+        referrals.reportFailure(address);
         selector.onFailure(address);
       }
       tasks.onSessionClosed(session);
