@@ -36,6 +36,31 @@ public final class Queries {
     };
   }
 
+  /** Returns the slot before which {@code listing} ends, even if its partition does not. */
+  public static int getEndSlot(Query listing) {
+    int endSlot =
+        isDeadLetterListing(listing)
+            ? getDeadLetterFilter(listing).getEndSlot()
+            : getRunFilter(listing).getEndSlot();
+    return endSlot == 0 ? Slots.COUNT : endSlot;
+  }
+
+  /** Returns {@code listing} with another cursor, end and limit. */
+  static Query selectRange(Query listing, ListCursor cursor, int endSlot, int limit) {
+    if (!isDeadLetterListing(listing)) {
+      ListRuns.Builder runs = getRunFilter(listing).toBuilder();
+      return createRunListing(runs.setCursor(cursor).setEndSlot(endSlot).setLimit(limit).build());
+    }
+    ListDeadLetters.Builder letters = getDeadLetterFilter(listing).toBuilder();
+    return Query.newBuilder()
+        .setSearchDeadLetters(letters.setCursor(cursor).setEndSlot(endSlot).setLimit(limit))
+        .build();
+  }
+
+  private static boolean isDeadLetterListing(Query query) {
+    return query.hasListDeadLetters() || query.hasSearchDeadLetters();
+  }
+
   public static boolean isListing(Query query) {
     return findCursor(query) != null;
   }

@@ -10,25 +10,37 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Adds up the counts of slot ranges. It starts with one query, and adds more with each answer.
- * After an overload it continues with one, which waits for admission. If an overload ended a count,
- * concurrent counts would take each other's admissions, and none would finish.
+ * Adds up the counts of slot ranges. It starts with one query, and adds more with each answer. Each
+ * overload halves their number, down to one, which waits for admission. If an overload ended a
+ * count, concurrent counts would take each other's admissions, and none would finish.
  */
 final class RunCounter {
   private static final int QUERIES_ADDED_PER_ANSWER = 4;
 
   private final Function<ListRuns, CompletableFuture<QueryResult>> executor;
-  private final ArrayDeque<ListRuns> ranges;
+  private final ListRuns filter;
+  private final ArrayDeque<ListRuns> ranges = new ArrayDeque<>();
   private final CompletableFuture<QueryResult> total = new CompletableFuture<>();
   private final WorkflowCounts workflowCounts = new WorkflowCounts();
   private long runCount;
+
+  /** The first slot that no range has yet. */
+  private int nextSlot;
+
   private int pendingCount;
   private int maxPendingCount = 1;
   private boolean hasSeenOverload;
 
-  RunCounter(List<ListRuns> ranges, Function<ListRuns, CompletableFuture<QueryResult>> executor) {
-    this.ranges = new ArrayDeque<>(ranges);
+  RunCounter(ListRuns filter, Function<ListRuns, CompletableFuture<QueryResult>> executor) {
+    this.filter = filter;
     this.executor = executor;
+    addRange(Slots.COUNT / SlotRanges.MAX_RANGE_COUNT);
+  }
+
+  private void addRange(int slotCount) {
+    ListCursor cursor = SlotRanges.createCursor(nextSlot);
+    nextSlot = Math.min(nextSlot + slotCount, Slots.COUNT);
+    ranges.add(filter.toBuilder().setCursor(cursor).setEndSlot(nextSlot).build());
   }
 
   /** No further query starts once the result is cancelled. */
@@ -61,13 +73,19 @@ final class RunCounter {
     if (page.getCode() == RESULT_CODE_OK) {
       runCount += page.getRunCount();
       workflowCounts.addCounts(page.getWorkflowCountsList());
-      maxPendingCount += hasSeenOverload ? 0 : QUERIES_ADDED_PER_ANSWER;
-      if (!RunSearch.hasReachedEnd(page, range)) {
+      maxPendingCount =
+          Math.min(
+              maxPendingCount + (hasSeenOverload ? 1 : QUERIES_ADDED_PER_ANSWER),
+              SlotRanges.MAX_RANGE_COUNT);
+      while (nextSlot < Slots.COUNT) {
+        addRange(SlotRanges.computeRangeSize(page, Slots.COUNT));
+      }
+      if (!SlotRanges.hasReached(page, range.getEndSlot())) {
         ranges.add(range.toBuilder().setCursor(page.getNextCursor()).build());
       }
     } else if (page.getCode() == RESULT_CODE_OVERLOADED && !range.getRetriesOverload()) {
       hasSeenOverload = true;
-      maxPendingCount = 1;
+      maxPendingCount = Math.max(1, maxPendingCount / 2);
       ranges.add(range);
     } else {
       total.complete(page);

@@ -15,6 +15,7 @@ import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ListDeadLetters;
 import dev.mailrun.protocol.ListEvents;
 import dev.mailrun.protocol.ListRuns;
+import dev.mailrun.protocol.PageSearch;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
@@ -36,6 +37,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -176,14 +178,18 @@ final class RunReader {
     return requireOk(search(filter.toProto(), RunSearch::countRuns)).getRunCount();
   }
 
-  /** An interrupt cancels {@code operation}, so that a count starts no further query. */
   private QueryResult search(
       ListRuns.Builder filter, Function<RunSearch, CompletableFuture<QueryResult>> operation) {
+    return awaitSearch(() -> operation.apply(new RunSearch(filter.build(), this::startQuery)));
+  }
+
+  /** An interrupt cancels {@code operation}, so that a count starts no further query. */
+  private QueryResult awaitSearch(Supplier<CompletableFuture<QueryResult>> operation) {
     var result = new AtomicReference<CompletableFuture<QueryResult>>();
     try {
       return awaitResult(
           callback -> {
-            result.set(operation.apply(new RunSearch(filter.build(), this::startQuery)));
+            result.set(operation.get());
             var unused = requireNonNull(result.get()).thenAccept(callback);
           });
     } finally {
@@ -200,6 +206,7 @@ final class RunReader {
   Stream<DeadLetterInfo> listDeadLetters() {
     return streamPages(
             Query.newBuilder().setListDeadLetters(ListDeadLetters.newBuilder().setLimit(PAGE_SIZE)),
+            query -> awaitSearch(() -> new PageSearch(query.build(), this::startQuery).readPage()),
             QueryResult::getDeadLettersList,
             (query, page) -> {
               query.getListDeadLettersBuilder().setCursor(page.getNextCursor());

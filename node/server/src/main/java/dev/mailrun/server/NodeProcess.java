@@ -51,7 +51,13 @@ public final class NodeProcess implements AutoCloseable {
   private static final String SEARCH_THREAD = "mailrun-search";
 
   /** A search for a label that is not in the page cache waits for a disk read in each slot. */
-  private static final int SEARCH_THREAD_COUNT = 8;
+  private static final int MAX_SEARCH_THREAD_COUNT = 8;
+
+  /**
+   * Beside a busy loop, one search thread gets a quarter of a core, and two get 40%. With more
+   * threads of a lower priority, a single search would starve.
+   */
+  private static final int SEARCH_THREADS_PER_CORE = 2;
 
   private static final String COPY_THREAD = "mailrun-copy";
 
@@ -72,7 +78,7 @@ public final class NodeProcess implements AutoCloseable {
           "rocksdb:high",
           8,
           SEARCH_THREAD,
-          12,
+          5,
           BACKUP_THREAD,
           12,
           COPY_THREAD,
@@ -167,7 +173,9 @@ public final class NodeProcess implements AutoCloseable {
         startBackgroundExecutor(FILES_THREAD, 1),
         createExecutor("mailrun-prefetch", PartitionContext.PREFETCH_THREADS),
         createExecutor("mailrun-scan"),
-        startBackgroundExecutor(SEARCH_THREAD, SEARCH_THREAD_COUNT),
+        startBackgroundExecutor(
+            SEARCH_THREAD,
+            Math.min(SEARCH_THREADS_PER_CORE * settings.coreCount(), MAX_SEARCH_THREAD_COUNT)),
         startBackgroundExecutor(COPY_THREAD, COPY_THREAD_COUNT));
   }
 

@@ -15,7 +15,6 @@ import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.RunStatus;
-import dev.mailrun.protocol.Slots;
 import org.jspecify.annotations.Nullable;
 
 /** Lists or counts runs by a filter. */
@@ -45,7 +44,6 @@ public final class ListRunsHandler extends ListingHandler {
     checkText("retryingStep", filter.getRetryingStep(), Limits.MAX_NAME_BYTES);
     checkText("lacksVersion", filter.getLacksVersion().getName(), Limits.MAX_NAME_BYTES);
     checkText("needsVersionCall", filter.getNeedsVersionCall(), Limits.MAX_NAME_BYTES);
-    check(getEndSlot(query) > filter.getCursor().getSlot(), "endSlot must follow the cursor");
   }
 
   private static Table selectIndex(Query query) {
@@ -66,12 +64,6 @@ public final class ListRunsHandler extends ListingHandler {
             - context.horizons().maxTimeExcessMillis();
     return ArchivedIndexes.openCursor(
         store, selectIndex(query), endKey, RunConditions.listStatuses(filter), omittedTime);
-  }
-
-  @Override
-  protected int getEndSlot(Query query) {
-    int endSlot = Queries.getRunFilter(query).getEndSlot();
-    return endSlot == 0 ? Slots.COUNT : endSlot;
   }
 
   @Override

@@ -42,6 +42,7 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
             && (afterKey.isEmpty()
                 || afterKey.startsWith(ByteString.copyFrom(Slots.encodeKeyPrefix(slot)))),
         "The page token is not from a listing");
+    check(Queries.getEndSlot(query) > slot, "endSlot must follow the cursor");
   }
 
   /**
@@ -59,7 +60,7 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
             ? Slots.encodeKeyPrefix(cursor.getSlot())
             : cursor.getAfterKey().toByteArray();
     QueryResult.Builder page = QueryResult.newBuilder().setCode(RESULT_CODE_OK);
-    int endSlot = Math.min(slots.endSlot(), getEndSlot(query));
+    int endSlot = Math.min(slots.endSlot(), Queries.getEndSlot(query));
     byte[] nextKey;
     try (KeyValueReader.Cursor keys =
         openIndex(store, Slots.encodeKeyPrefix(endSlot), query, context)) {
@@ -77,11 +78,6 @@ public abstract non-sealed class ListingHandler implements QueryHandler {
 
   protected abstract KeyValueReader.Cursor openIndex(
       KeyValueReader store, byte[] endKey, Query query, LogContext context);
-
-  /** Returns the slot before which {@code query} ends, even if its partition does not. */
-  protected int getEndSlot(Query query) {
-    return Slots.COUNT;
-  }
 
   /** Returns the start key of the next page, or null at the end of {@code keys}. */
   protected abstract byte @Nullable [] fillPage(

@@ -9,6 +9,7 @@ import dev.mailrun.protocol.AcknowledgeDeadLetter;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.DeadLetter;
 import dev.mailrun.protocol.ListDeadLetters;
+import dev.mailrun.protocol.PageSearch;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.QueryResult;
 import dev.mailrun.protocol.ResendDeadLetter;
@@ -42,11 +43,13 @@ final class DeadLetterRoutes {
         new ListingPage.Listing<>(
             "deadLetters",
             (queries, cursor, limit) ->
-                queries.executeQuery(
-                    Query.newBuilder()
-                        .setListDeadLetters(
-                            ListDeadLetters.newBuilder().setCursor(cursor).setLimit(limit))
-                        .build()),
+                new PageSearch(
+                        Query.newBuilder()
+                            .setListDeadLetters(
+                                ListDeadLetters.newBuilder().setCursor(cursor).setLimit(limit))
+                            .build(),
+                        queries::executeQuery)
+                    .readPage(),
             QueryResult::getDeadLettersList,
             DeadLetterRoutes::writeDeadLetter));
   }

@@ -43,7 +43,7 @@ public final class QueryExecution {
   private final Runnable changeListener = this::continueAfterChange;
 
   private int waitMillis;
-  private boolean cancelled;
+  private volatile boolean cancelled;
 
   /** Present exactly while the query is suspended. */
   private EventLoop.@Nullable ScheduledTask timeout;
@@ -138,10 +138,17 @@ public final class QueryExecution {
     SlotRange slots = leadership.getReplica().getSlots();
     LogContext logContext = leadership.getEngine().getContext();
     Query listing = ListRunsHandler.addTime(query, leadership.getTime());
+    int slotCount = getStateMachineVersion() >= 5 ? slots.size() : 0;
     leadership
         .getContext()
         .scanListing(
-            store -> QueryHandlers.listPage(store, slots, listing, logContext),
+            store ->
+                // Otherwise the retries of callers that have timed out could fill the queue.
+                cancelled
+                    ? OVERLOADED
+                    : QueryHandlers.listPage(store, slots, listing, logContext).toBuilder()
+                        .setPartitionSlotCount(slotCount)
+                        .build(),
             // A former leader's slots may have been cleared during the scan.
             result -> continueWith(() -> callback.accept(result)));
   }
