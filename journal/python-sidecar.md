@@ -16,7 +16,7 @@ launcher sends the JVM's messages to standard error.
 
 **The kernel's state of the process, not heartbeats.** A heartbeat needs the interpreter's lock. A step that holds it for 3 s, in a large
 regular expression or a C extension, would lose its task at every attempt. The sidecar reads `/proc/PID/stat` ten times a second instead. That also finds a dead host whose forked
-child keeps the pipe open. A host that is deadlocked keeps its tasks, as does a Java worker whose steps hang.
+child keeps the pipe open. A host that is deadlocked keeps its running steps, as does a Java worker whose steps hang.
 
 **Every fault halts the sidecar.** If it threw into the handlers, each place that catches an exception could record the fault as a step's failure. A
 halted JVM is a lost worker, for which the nodes have rules. The first version missed one case: while the host was stopped, the sidecar still
@@ -32,6 +32,27 @@ history, so the call must happen where the handler makes it.
 **The client uses HTTP,** so that a process that only sends needs no JVM.
 
 **The wheel is packed with `jar`.** setuptools would have made Python a dependency of `make dist` for Java users.
+
+## A host that stalls
+
+While one thread holds the interpreter's lock, the sidecar is healthy and Python starts nothing. Credits, timeouts and permits all followed the sidecar
+(`bugs/sdk-03`, `07` and `11`). The alternatives below were rejected by reasoning, and not built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which tasks leave | A handler's thread in the sidecar gives up its wait | It can be blocked in a write to the full pipe, and its channel has an invocation outstanding |
+| | The unread bytes of the pipe | Python's reader takes the first frame without the lock, so that frame looks read |
+| | **Handlers start only after the answer to a ping. While one is 0.5 s overdue, the loop releases each task without an unrecorded step** | Chosen. Most such tasks are still queued, so the existing release applies. An executing one loses its right to start a step by one atomic operation |
+| A host that stalls again and again, or a handler that holds the lock itself | Always release | It would never execute, even as the only worker |
+| | Keep the tasks if the node has no other worker | Two such workers would pass them back and forth |
+| | **A task that comes back at the same position stays** | Chosen. No other worker could execute it |
+| The start of an attempt | The host asks, and the sidecar answers | A third round trip for each step, and the answer can wait in the pipe too |
+| | **The host reports the start if the step has a timeout, and compares the permit's expiry with the machine's monotonic clock** | Chosen |
+| How it reports | An ordinary write | That releases the lock, just when a parallel step may be waiting to take it for seconds |
+| | **`write` through `ctypes.PyDLL`, which keeps the lock** | Chosen |
+
+A step that has started cannot leave, and its timeout goes on. Python may still switch threads between the report and the function's first line.
+A host of protocol version 1 answers no pings, and behaves as before.
 
 ## Cost
 

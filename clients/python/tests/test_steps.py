@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import decimal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -115,11 +116,6 @@ def test_each_attempt_has_a_copy_of_the_context_variables(
     assert client.await_result(start_run(run_steps), list, timeout=TIMEOUT) == [["eu", 5]] * 5
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(mailrun.RunFailedError, match="exceeded attemptTimeout"),
-    reason="the sidecar counts an attempt as started when it writes the invocation",
-)
 def test_attempt_timeout_excludes_the_time_until_the_host_handles_the_invocation(
     client: Client, start_run: Runner, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -128,7 +124,7 @@ def test_attempt_timeout_excludes_the_time_until_the_host_handles_the_invocation
 
     def dispatch_after_delay(session: Session, message: Message) -> None:
         # The whole delay elapses only if the sidecar waits for the host.
-        run_closed.wait(30)
+        run_closed.wait(2)
         dispatch_message(session, message)
 
     def delay_steps(session: Session, message: Message) -> None:
@@ -144,6 +140,64 @@ def test_attempt_timeout_excludes_the_time_until_the_host_handles_the_invocation
         assert client.await_result(run_id, int, timeout=TIMEOUT) == 1
     finally:
         run_closed.set()
+
+
+def test_attempt_whose_permit_expires_before_its_start_requests_another(
+    client: Client, start_run: Runner, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    dispatch_message, permit_expiries, attempts = Session.dispatch_message, [], []
+
+    def delay_first_step(session: Session, message: Message) -> None:
+        if message["type"] == "step":
+            permit_expiries.append(message["permitExpiryNanos"])
+            while time.monotonic_ns() <= permit_expiries[0]:
+                time.sleep(0.01)
+        dispatch_message(session, message)
+
+    def record_attempt(step: StepContext) -> None:
+        attempts.append((step.attempt, len(permit_expiries) > 1))
+
+    monkeypatch.setattr(Session, "dispatch_message", delay_first_step)
+    options = StepOptions(max_attempts=1, rate_limit=mailrun.RateLimit("expiring", 10))
+    run_id = start_run(lambda context: context.step("a", None, record_attempt, options))
+    client.await_result(run_id, None, timeout=TIMEOUT)
+    assert attempts == [(1, True)]
+
+
+def test_worker_takes_no_task_while_a_step_holds_the_interpreter_lock(
+    client: Client, tmp_path: Path
+) -> None:
+    source = """
+import ctypes, os, sys, mailrun
+def hold_lock(_):
+    library = ctypes.PyDLL(None)
+    library.write(1, b"holding\\n", 8)
+    library.getchar()
+def handler(context, holds_lock):
+    if holds_lock:
+        context.step("a", None, hold_lock)
+    return os.getpid()
+mailrun.Worker([mailrun.WorkflowDefinition(sys.argv[1], bool, handler)]).run()
+"""
+    with start_script(tmp_path, source) as host:
+        try:
+            name = host.args[-1]
+            client.start(name, name, True)
+            assert host.stdin
+            assert host.stdout
+            assert host.stdout.readline() == "holding\n"
+            run_ids = [f"{name}-{index}" for index in range(10)]
+            for run_id in run_ids:
+                client.start(run_id, name, False)
+            with mailrun.Worker([mailrun.WorkflowDefinition(name, bool, lambda *_: 0)]):
+                for run_id in run_ids:
+                    assert client.await_result(run_id, int, timeout=TIMEOUT) == 0
+                assert client.describe(name).status == "running"
+            host.stdin.write("\n")
+            host.stdin.flush()
+            assert client.await_result(name, int, timeout=TIMEOUT) == host.pid
+        finally:
+            host.kill()
 
 
 def test_thread_local_value_ends_with_its_execution(client: Client, start_run: Runner) -> None:

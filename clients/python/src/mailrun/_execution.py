@@ -211,6 +211,8 @@ class Execution:
                 invocation["headers"],
                 channel.signals,
             )
+            if not channel.begin_attempt(invocation):
+                return {"type": "throw", "kind": "permitExpired", "failureType": "", "message": ""}
             result = self.call_bound(channel, lambda: step.function(context))
             with checking_value(f"the result of step {step.name!r}"):
                 require_evaluated(result)

@@ -1,6 +1,8 @@
 """The connection to one sidecar process. docs/reference/sidecar-protocol.md has the messages."""
 
 import contextlib
+import ctypes
+import errno
 import itertools
 import json
 import logging
@@ -8,6 +10,7 @@ import queue
 import select
 import subprocess
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import IO, cast
@@ -33,6 +36,14 @@ Function = Callable[["Channel", Message], Message]
 
 class FrameTooLargeError(ValueError):
     """The values of one message exceed the sidecar's limit."""
+
+
+def _encode_frame(message: Message, max_bytes: int) -> bytes:
+    # An unpaired surrogate becomes an escape sequence of JSON.
+    frame = _ENCODER.encode(message).encode(errors="backslashreplace")
+    if len(frame) > max_bytes:
+        raise FrameTooLargeError(f"the values have {len(frame)} bytes; one may have 1 MiB")
+    return len(frame).to_bytes(4) + frame
 
 
 class StepSignals:
@@ -97,6 +108,13 @@ class Channel:
             error_type = IncompatibleValueError if invocation["type"] == "body" else TerminalError
             self._send_message(format_failure(error_type(str(error))))
 
+    def begin_attempt(self, invocation: Message) -> bool:
+        """Directly precedes a step's function. Returns False if its permit has expired."""
+        if invocation.get("reportStart"):
+            self.session.report_start(self._id)
+        expiry_nanos = invocation.get("permitExpiryNanos")
+        return expiry_nanos is None or time.monotonic_ns() <= expiry_nanos
+
     def _send_message(self, message: Message, max_bytes: int = _MAX_SENT_FRAME_BYTES) -> None:
         message["channel"] = self._id
         self.session.write_message(message, max_bytes)
@@ -120,6 +138,8 @@ class Session:
         self._input = cast(IO[bytes], self.process.stdout)
         self._output = cast(IO[bytes], self.process.stdin)
         self._input_descriptor = self._input.fileno()
+        # Unlike `os.write`, a function of a `PyDLL` keeps the interpreter's lock.
+        self._c_library = ctypes.PyDLL(None, use_errno=True)
         self._write_lock = threading.Lock()
         self._outbox: deque[bytes] = deque()
         self._run_handler = run_handler
@@ -129,27 +149,19 @@ class Session:
         self._function_ids = itertools.count()
 
     def write_message(self, message: Message, max_bytes: int = _MAX_SENT_FRAME_BYTES) -> None:
-        # An unpaired surrogate becomes an escape sequence of JSON.
-        frame = _ENCODER.encode(message).encode(errors="backslashreplace")
-        if len(frame) > max_bytes:
-            raise FrameTooLargeError(f"the values have {len(frame)} bytes; one may have 1 MiB")
         # Each channel has at most one frame here. The thread that has the lock writes them all,
         # because threads that queue for it would each need the interpreter's lock again.
-        self._outbox.append(len(frame).to_bytes(4) + frame)
-        while self._outbox and self._write_lock.acquire(blocking=False):
-            try:
-                frames = [self._outbox.popleft() for _ in range(len(self._outbox))]
-                if not self.is_closed:
-                    self._output.write(b"".join(frames))
-                    self._output.flush()
-            except OSError:
-                # The reader detects the end of the sidecar, which is no failure of the caller.
-                pass
-            except BaseException:
-                self.abandon_sidecar()
-                raise
-            finally:
-                self._write_lock.release()
+        self._outbox.append(_encode_frame(message, max_bytes))
+        self._flush_outbox()
+
+    def report_start(self, channel_id: int) -> None:
+        """Starts an attempt's timeout, and does not let another thread delay its function."""
+        frame = _encode_frame({"type": "attemptStarted", "channel": channel_id}, select.PIPE_BUF)
+        with self._write_lock:
+            self._write_frames()
+            if not self.is_closed:
+                self._write_without_yielding(frame)
+        self._flush_outbox()
 
     def read_message(self) -> Message | None:
         """Returns None once the sidecar has exited."""
@@ -214,6 +226,32 @@ class Session:
         self._input.close()
         with self._write_lock, contextlib.suppress(OSError):
             self._output.close()
+
+    def _write_without_yielding(self, frame: bytes) -> None:
+        """A write of at most PIPE_BUF bytes is never partial. The reader detects a closed pipe."""
+        arguments = self._output.fileno(), frame, ctypes.c_size_t(len(frame))
+        while self._c_library.write(*arguments) < 0 and ctypes.get_errno() == errno.EINTR:
+            pass
+
+    def _flush_outbox(self) -> None:
+        while self._outbox and self._write_lock.acquire(blocking=False):
+            try:
+                self._write_frames()
+            finally:
+                self._write_lock.release()
+
+    def _write_frames(self) -> None:
+        try:
+            frames = [self._outbox.popleft() for _ in range(len(self._outbox))]
+            if frames and not self.is_closed:
+                self._output.write(b"".join(frames))
+                self._output.flush()
+        except OSError:
+            # The reader detects the end of the sidecar, which is no failure of the caller.
+            pass
+        except BaseException:
+            self.abandon_sidecar()
+            raise
 
     def _has_sidecar_exited(self) -> bool:
         poller = select.poll()

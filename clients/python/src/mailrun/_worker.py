@@ -197,6 +197,8 @@ class Worker:
             while (message := session.read_message()) is not None:
                 if "channel" in message:
                     session.dispatch_message(message)
+                elif message["type"] == "ping":
+                    session.write_message({"type": "pong"})
                 elif message["type"] == "attached":
                     self._attached.set()
         finally:

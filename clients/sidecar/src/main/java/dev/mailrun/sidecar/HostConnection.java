@@ -80,7 +80,7 @@ final class HostConnection {
   void deliverMessage(Message message) throws IOException {
     long channelId = message.node().path("channel").asLong();
     Channel channel = channels.get(channelId);
-    if (channel == null || !channel.inbox.offer(message)) {
+    if (channel == null || !channel.acceptMessage(message)) {
       throw new IOException("channel " + channelId + " does not expect a message");
     }
   }
@@ -95,9 +95,25 @@ final class HostConnection {
   final class Channel implements AutoCloseable {
     private final long id;
     private final BlockingQueue<Message> inbox = new ArrayBlockingQueue<>(1);
+    private volatile @Nullable Runnable startListener;
 
     private Channel(long id) {
       this.id = id;
+    }
+
+    /** The reading thread runs {@code listener} when the host reports the start of an attempt. */
+    void setStartListener(Runnable listener) {
+      startListener = listener;
+    }
+
+    private boolean acceptMessage(Message message) {
+      Runnable listener = startListener;
+      if (listener == null || !message.getType().equals("attemptStarted")) {
+        return inbox.offer(message);
+      }
+      startListener = null;
+      listener.run();
+      return true;
     }
 
     void send(ObjectNode message) {

@@ -1,5 +1,6 @@
 package dev.mailrun.sidecar;
 
+import dev.mailrun.sdk.internal.foreign.ForeignAttempt;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure.Details;
 import dev.mailrun.sdk.workflow.RetryAfterException;
@@ -21,6 +22,7 @@ final class HostFailures {
       case "terminal" -> new HostTerminalException(details);
       case "retryAfter" -> new HostRetryAfterException(details, message.getDuration("delayMs"));
       case "cancelled" -> new RunCancelledException(runId);
+      case "permitExpired" -> new ForeignAttempt.PermitExpiredException();
       case "fatal", "incompatibleValue" -> new HostError(details);
       default -> throw new IllegalArgumentException("kind \"" + kind + "\" is unknown");
     };

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.PayloadDecodeException;
+import dev.mailrun.sdk.internal.foreign.ForeignAttempt;
 import dev.mailrun.sdk.internal.foreign.ForeignContext;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure;
 import dev.mailrun.sdk.workflow.ChildFailedException;
@@ -30,20 +31,23 @@ final class HostHandler implements ContextCalls.HostFunctions {
 
   private final HostConnection connection;
   private final WorkflowContext context;
+  private final boolean hasVersion2;
   private final ReceivedValues receivedValues = new ReceivedValues();
   private final ContextCalls calls;
   private final Thread handlerThread = Thread.currentThread();
   private final Channel handlerChannel;
 
-  HostHandler(HostConnection connection, WorkflowContext context) {
+  /** {@code hasVersion2} tells whether the host speaks at least that version of the protocol. */
+  HostHandler(HostConnection connection, WorkflowContext context, boolean hasVersion2) {
+    this.hasVersion2 = hasVersion2;
     this.connection = connection;
     this.context = context;
     this.calls = new ContextCalls(context, receivedValues, this);
     this.handlerChannel = connection.openChannel();
   }
 
-  EncodedValue runHandler(String workflow, EncodedValue input, boolean isStrictHost) {
-    if (isStrictHost) {
+  EncodedValue runHandler(String workflow, EncodedValue input) {
+    if (hasVersion2) {
       ((ForeignContext) context).declareStrictHost();
     }
     ((ForeignContext) context).setReplayCostFactor(REPLAY_COST_FACTOR);
@@ -78,10 +82,16 @@ final class HostHandler implements ContextCalls.HostFunctions {
     invocation.set("headers", Message.formatMap(step.headers()));
     var signals = new StepSignalSender(step);
     signals.addSignals(invocation);
+    var attempt = (ForeignAttempt) step;
+    attempt.getPermitExpiryNanos().ifPresent(nanos -> invocation.put("permitExpiryNanos", nanos));
     if (Thread.currentThread().equals(handlerThread)) {
       return invokeFunction(handlerChannel, invocation, signals).state();
     }
     try (Channel channel = connection.openChannel()) {
+      if (hasVersion2 && attempt.suspendTimeout()) {
+        invocation.put("reportStart", true);
+        channel.setStartListener(() -> attempt.markStarted(System.nanoTime()));
+      }
       return invokeFunction(channel, invocation, signals).state();
     }
   }

@@ -47,11 +47,12 @@ public final class Sidecar {
 
   private static void serveHost(HostConnection connection) throws IOException {
     Message hello = connection.readMessage();
+    var pinger = new HostPinger(connection);
     Worker worker;
     try {
       checkHello(hello);
       var watchdog = new HostWatchdog(hello.getLong("pid"));
-      worker = configureWorker(hello, connection).interceptor(watchdog).start();
+      worker = configureWorker(hello, connection, pinger).interceptor(watchdog).start();
       startThread("mailrun-watchdog", watchdog::watchHost);
     } catch (IllegalArgumentException | IllegalStateException e) {
       connection.writeMessage(
@@ -61,6 +62,7 @@ public final class Sidecar {
     }
     Runtime.getRuntime().addShutdownHook(new Thread(worker::close, "mailrun-shutdown"));
     connection.writeMessage(Message.createNode("started"));
+    startThread("mailrun-ping", pinger::sendPings);
     startThread("mailrun-termination", worker::awaitTermination);
     startThread(
         "mailrun-attachment",
@@ -74,6 +76,8 @@ public final class Sidecar {
       if (message.getType().equals("stop")) {
         // This thread must still deliver the results of the running steps.
         startThread("mailrun-stop", () -> System.exit(0));
+      } else if (message.getType().equals("pong")) {
+        pinger.deliverAnswer();
       } else {
         connection.deliverMessage(message);
       }
@@ -92,7 +96,8 @@ public final class Sidecar {
     }
   }
 
-  private static Worker.Builder configureWorker(Message hello, HostConnection connection) {
+  private static Worker.Builder configureWorker(
+      Message hello, HostConnection connection, HostPinger pinger) {
     var options =
         new ConnectionOptions(
             hello.getTexts("addresses"),
@@ -115,24 +120,24 @@ public final class Sidecar {
         hello.has("changeIds")
             ? DeclaredChanges.newBuilder().addAllChangeIds(hello.getTexts("changeIds")).build()
             : VersionRules.ALL_CHANGES;
-    boolean isStrictHost = hello.getLong("protocolVersion") >= 2;
+    boolean hasVersion2 = hello.getLong("protocolVersion") >= 2;
     for (Message workflow : hello.getObjects("workflows")) {
-      builder.register(defineWorkflow(workflow, changes, connection, isStrictHost));
+      String name = workflow.getText("name");
+      var handler =
+          new ForeignHandler<EncodedValue, EncodedValue>(
+              (context, input) ->
+                  new HostHandler(connection, context, hasVersion2).runHandler(name, input),
+              changes,
+              hasVersion2 ? pinger : null);
+      builder.register(defineWorkflow(workflow, handler));
     }
     return builder;
   }
 
   private static WorkflowDefinition<EncodedValue> defineWorkflow(
-      Message workflow, DeclaredChanges changes, HostConnection connection, boolean isStrictHost) {
-    String name = workflow.getText("name");
+      Message workflow, ForeignHandler<EncodedValue, EncodedValue> handler) {
     WorkflowDefinition<EncodedValue> definition =
-        WorkflowDefinition.of(
-                name,
-                EncodedValue.class,
-                new ForeignHandler<EncodedValue, EncodedValue>(
-                    (context, input) ->
-                        new HostHandler(connection, context).runHandler(name, input, isStrictHost),
-                    changes))
+        WorkflowDefinition.of(workflow.getText("name"), EncodedValue.class, handler)
             .withCodec(new ReceivedValueCodec())
             .discardUnread(
                 workflow.getTexts("discardUnread").stream()

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +64,9 @@ final class HandlerGate {
 
   /** Unwinds the handler instead if the task is known to be lost, or a step must wait. */
   void enterStep(Step<?> firstStep) {
-    if (owner == null || !owner.isOwned() || !owner.admitStep(firstStep)) {
+    if (owner == null || !owner.isOwned() || !owner.admitStep(firstStep) || !owner.tryStartStep()) {
       throw releaseTask();
     }
-    owner.onStepStart();
     inStep = true;
   }
 
@@ -92,9 +90,9 @@ final class HandlerGate {
     return FirstWorkers.applyAssumptions(Objects.requireNonNull(owner).getTask(), assumptions);
   }
 
-  /** Returns {@link TaskOwner#isPermitExpired} of the current task. */
-  BooleanSupplier getPermitExpiry() {
-    return Objects.requireNonNull(owner)::isPermitExpired;
+  /** Returns the owner of the current task. */
+  TaskOwner getOwner() {
+    return Objects.requireNonNull(owner);
   }
 
   /** Returns cluster time, or {@code wallClockMillis} if the task does not state it. */

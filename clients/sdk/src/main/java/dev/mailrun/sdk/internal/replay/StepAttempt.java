@@ -1,22 +1,23 @@
 package dev.mailrun.sdk.internal.replay;
 
+import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.sdk.interceptor.WorkerInterceptor;
+import dev.mailrun.sdk.internal.foreign.ForeignAttempt;
 import dev.mailrun.sdk.workflow.StepContext;
 import dev.mailrun.sdk.workflow.TerminalException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a step's function, on any thread. */
-final class StepAttempt implements StepContext {
+final class StepAttempt implements StepContext, ForeignAttempt {
   private final StepBranch branch;
   private final StepSignals signals;
   private final boolean cancellable;
   private final Map<String, String> headers;
-  private final BooleanSupplier isPermitExpired;
+  private final TaskOwner owner;
   private volatile boolean timedOut;
   private volatile boolean interrupted;
   private volatile OptionalLong startNanos = OptionalLong.empty();
@@ -26,9 +27,9 @@ final class StepAttempt implements StepContext {
       StepSignals signals,
       boolean cancellable,
       Map<String, String> headers,
-      BooleanSupplier isPermitExpired) {
+      TaskOwner owner) {
     this.headers = headers;
-    this.isPermitExpired = isPermitExpired;
+    this.owner = owner;
     this.branch = branch;
     this.signals = signals;
     this.cancellable = cancellable;
@@ -85,10 +86,12 @@ final class StepAttempt implements StepContext {
     }
     Object result;
     try (var unused = MdcScope.open(runId(), workflow(), stepName())) {
-      if (branch.step().options().rateLimit() != null && isPermitExpired.getAsBoolean()) {
+      if (branch.step().options().rateLimit() != null && owner.isPermitExpired()) {
         return branch.createPermitExpiry();
       }
       result = callFunction(interceptors, 0);
+    } catch (PermitExpiredException e) {
+      return branch.createPermitExpiry();
     } catch (TerminalException e) {
       return branch.createFailure(e, false);
     } catch (Exception e) {
@@ -108,7 +111,22 @@ final class StepAttempt implements StepContext {
         : interceptors.get(index).interceptStep(this, () -> callFunction(interceptors, index + 1));
   }
 
-  void markStarted(long nowNanos) {
+  @Override
+  public OptionalLong getPermitExpiryNanos() {
+    Permit permit = owner.getTask().getPermit();
+    return branch.step().options().rateLimit() != null && permit.hasExpiresAtNanos()
+        ? OptionalLong.of(permit.getExpiresAtNanos())
+        : OptionalLong.empty();
+  }
+
+  @Override
+  public boolean suspendTimeout() {
+    startNanos = OptionalLong.empty();
+    return branch.step().options().attemptTimeout() != null;
+  }
+
+  @Override
+  public void markStarted(long nowNanos) {
     startNanos = OptionalLong.of(nowNanos);
   }
 

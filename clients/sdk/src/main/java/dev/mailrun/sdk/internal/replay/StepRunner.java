@@ -114,7 +114,7 @@ record StepRunner(
     boolean wasAnnouncedEarlier = wasAnnouncedEarlier(announcedIndexes);
     Permit permit = cursor.findPermit();
     // An announced step needs an outcome from this task, even if that is the permit's expiry.
-    if (permit != null && !isAnnounced && gate.getPermitExpiry().getAsBoolean()) {
+    if (permit != null && !isAnnounced && gate.getOwner().isPermitExpired()) {
       permit = null;
     }
     List<StepBranch> candidates =
@@ -244,7 +244,7 @@ record StepRunner(
                 signals,
                 isCancellable(branch),
                 cursor.getHeaders().getCurrentHeaders(),
-                gate.getPermitExpiry()));
+                gate.getOwner()));
       }
     }
     AttemptExecutor.Round round = execute(branches.getFirst().step(), attempts);

@@ -50,8 +50,10 @@ public interface TaskOwner {
    */
   default void setWithdrawal(List<Command> commits) {}
 
-  /** Called when the admitted step starts. */
-  default void onStepStart() {}
+  /** Called when the admitted step starts. It must not if the result is false. */
+  default boolean tryStartStep() {
+    return true;
+  }
 
   /** Returns false if a handler that blocks at a wait would probably be abandoned. */
   default boolean expectsResumption() {

@@ -14,6 +14,7 @@ import dev.mailrun.sdk.internal.replay.TaskOwner;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,12 @@ final class ActiveTask implements TaskOwner {
     }
   }
 
+  private enum StepState {
+    COMMITTED,
+    UNCOMMITTED,
+    FORBIDDEN
+  }
+
   /** What a task needs of its worker. The methods are called on the handler's thread. */
   interface Host {
     boolean isStopping();
@@ -100,7 +107,7 @@ final class ActiveTask implements TaskOwner {
   private long largeOutcomeBytes;
   private boolean hasSentFailure;
   private boolean hasUsedPermit;
-  private volatile boolean hasUncommittedStep;
+  private final AtomicReference<StepState> stepState = new AtomicReference<>(StepState.COMMITTED);
   private volatile boolean mustYieldHandler;
 
   /** Written by the handler's thread, and published with its decision. */
@@ -226,12 +233,22 @@ final class ActiveTask implements TaskOwner {
   }
 
   boolean mayHaveUncommittedStep() {
-    return hasUncommittedStep || hasUnrecordedWork();
+    return switch (stepState.get()) {
+      case COMMITTED -> hasUnrecordedWork();
+      case UNCOMMITTED -> true;
+      case FORBIDDEN -> false;
+    };
+  }
+
+  /** Keeps an executing handler from starting a step, unless it has started or announced one. */
+  boolean tryForbidSteps() {
+    return !handler.hasAnnouncedStep()
+        && stepState.compareAndSet(StepState.COMMITTED, StepState.FORBIDDEN);
   }
 
   /** Call it when all commands of the handler's last decision are applied. */
   void markStepsCommitted(long nowNanos) {
-    hasUncommittedStep = false;
+    stepState.set(StepState.COMMITTED);
     if (firstCommitNanos.isEmpty()) {
       firstCommitNanos = OptionalLong.of(nowNanos);
     }
@@ -381,12 +398,16 @@ final class ActiveTask implements TaskOwner {
   }
 
   @Override
-  public void onStepStart() {
-    hasUncommittedStep = true;
+  public boolean tryStartStep() {
+    if (stepState.compareAndExchange(StepState.COMMITTED, StepState.UNCOMMITTED)
+        == StepState.FORBIDDEN) {
+      return false;
+    }
     withdrawal = List.of();
     runningPacer = admittingPacer;
     admittingPacer = null;
     stepStartCpuNanos = runningPacer == null ? -1 : runningPacer.beginMeasurement();
+    return true;
   }
 
   @Override

@@ -69,6 +69,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final CreditAllocator creditAllocator;
   private final HandlerCache cache;
   private final TaskReclaimer reclaimer;
+  private final @Nullable HostMonitor hostMonitor;
   private final LongSupplier commitIds;
   private final Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
   private final Set<ActiveTask> unfinishedTasks = new LinkedHashSet<>();
@@ -98,6 +99,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     this.creditAllocator = new CreditAllocator(scheduler, workflowsByName);
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
     this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, sessionOpener, this);
+    this.hostMonitor =
+        HostMonitor.create(loop, workflows, settings.maxConcurrentTasks(), this::onHostAnswer);
     workflows.forEach(workflow -> workflowsByName.put(workflow.definition.name(), workflow));
     turns.addStage(TurnScheduler.Phase.APPLY, this::runTurn);
   }
@@ -121,6 +124,11 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   @Override
   public boolean isStopping() {
     return stopping;
+  }
+
+  /** Returns whether the process that executes the handlers can start none. */
+  boolean isHostStalled() {
+    return hostMonitor != null && hostMonitor.isStalled();
   }
 
   @Override
@@ -162,8 +170,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   void onTick() {
     reclaimer.onTick();
     scheduler.withdrawOverdueHandlers(loop.getNanoTime()).forEach(this::releaseUnstarted);
-    scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
-    scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
+    releaseOverdueTasks();
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
       boolean isNodeSilent = assignment != null && assignment.session().isSilent();
@@ -176,6 +183,31 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         turns.requestTurn();
       }
     }
+  }
+
+  private void releaseOverdueTasks() {
+    if (hostMonitor != null) {
+      hostMonitor.onTick();
+    }
+    if (!isHostStalled()) {
+      scheduler.listOverdueTasks(loop.getNanoTime()).forEach(this::release);
+      scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
+      return;
+    }
+    for (ActiveTask task : List.copyOf(unfinishedTasks)) {
+      if (!mustLeaveHost(task) || releaseIfIdle(task)) {
+        continue;
+      }
+      if (task.getState() == State.QUEUED) {
+        withdrawAnnouncement(task);
+      } else if (task.getState() == State.EXECUTING && task.tryForbidSteps()) {
+        release(task);
+      }
+    }
+  }
+
+  private boolean mustLeaveHost(ActiveTask task) {
+    return hostMonitor != null && hostMonitor.mustRelease(task);
   }
 
   private void releaseUnstarted(ActiveTask task) {
@@ -261,6 +293,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     scheduler.onTaskAdded(task);
     scheduler.enqueue(task, loop.getNanoTime());
     reclaimer.onTaskAdded(task);
+    if (hostMonitor != null) {
+      hostMonitor.onTaskAdded(task);
+    }
     if (session.isLowOnCredits() || scheduler.isLimitedByCpu(workflow)) {
       turns.requestTurn();
     }
@@ -304,6 +339,24 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   private void startHandlers() {
     long nowNanos = loop.getNanoTime();
+    if (hostMonitor == null) {
+      startQueuedHandlers(nowNanos);
+    } else if (scheduler.findStartableTask(nowNanos) != null) {
+      hostMonitor.requestAnswer();
+    }
+    if (suspectTimer != null) {
+      suspectTimer.cancel();
+    }
+    long delayNanos = scheduler.getSuspectDelayNanos(nowNanos);
+    suspectTimer = delayNanos > 0 ? loop.schedule(delayNanos, this::startHandlers) : null;
+  }
+
+  private void onHostAnswer() {
+    startQueuedHandlers(loop.getNanoTime());
+    turns.requestTurn();
+  }
+
+  private void startQueuedHandlers(long nowNanos) {
     for (ActiveTask task = scheduler.findStartableTask(nowNanos);
         task != null;
         task = scheduler.findStartableTask(nowNanos)) {
@@ -317,11 +370,6 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         awaitLease(task);
       }
     }
-    if (suspectTimer != null) {
-      suspectTimer.cancel();
-    }
-    long delayNanos = scheduler.getSuspectDelayNanos(nowNanos);
-    suspectTimer = delayNanos > 0 ? loop.schedule(delayNanos, this::startHandlers) : null;
   }
 
   private void awaitLease(ActiveTask task) {
@@ -351,9 +399,13 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         || (task.hasUsedTimeSlice(nowNanos) && creditAllocator.isLastHandlerAwaited(task.workflow));
   }
 
-  /** Releases a task without unrecorded work if the worker stops or its leader may have changed. */
+  /**
+   * Releases a task without unrecorded work if the worker stops, its host is stalled, or its leader
+   * may have changed.
+   */
   private boolean releaseIfIdle(ActiveTask task) {
-    boolean releases = !task.hasUnrecordedWork() && (stopping || reclaimer.contains(task));
+    boolean releases =
+        !task.hasUnrecordedWork() && (stopping || mustLeaveHost(task) || reclaimer.contains(task));
     if (releases) {
       release(task);
     }
@@ -548,6 +600,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     unfinishedTasks.remove(task);
     tasksAwaitingLease.remove(task);
     reclaimer.remove(task);
+    if (hostMonitor != null) {
+      hostMonitor.onTaskEnded(task);
+    }
     if (task.getState() == State.EXECUTING) {
       task.transitionTo(State.ABORTING);
       task.handler.abort();

@@ -197,7 +197,10 @@ public final class WorkerCore {
   }
 
   private void prepareFrames() {
-    boolean takesTasks = !tasks.isStopping() && stateMachineVersion >= Limits.MIN_SUPPORTED_VERSION;
+    boolean takesTasks =
+        !tasks.isStopping()
+            && !tasks.isHostStalled()
+            && stateMachineVersion >= Limits.MIN_SUPPORTED_VERSION;
     tasks.getCreditAllocator().prepareFrames(List.copyOf(sessions.values()), takesTasks);
     if (!stopListeners.isEmpty() && !tasks.hasUnfinishedTasks() && tryDrainSessions()) {
       closeAllSessions();

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
+import dev.mailrun.sdk.internal.foreign.ForeignHandler;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
@@ -462,6 +464,94 @@ class CreditTest {
     loop.advance(MILLISECONDS.toNanos(500));
     assertThat(startCount).hasValue(0);
     assertThat(node.workflowLimits).containsEntry(WORKFLOW, 1);
+  }
+
+  @Test
+  void stalledHostReturnsItsTasksAndGetsNoneUntilItAnswers() {
+    List<Runnable> pings = new ArrayList<>();
+    List<Runnable> executions = startForeignWorker(pings, (context, input) -> 0);
+    FakeNode node = nodes.getFirst();
+
+    node.addTasks(20);
+    loop.advance(MILLISECONDS.toNanos(1_000));
+    assertThat(node.idleReleaseCount).isEqualTo(20);
+    assertThat(node.credits).isZero();
+
+    pings.removeFirst().run();
+    loop.advance(MILLISECONDS.toNanos(50));
+    assertThat(executions).isEmpty();
+    assertThat(node.credits).isPositive();
+  }
+
+  @Test
+  void taskThatComesBackWaitsForAStalledHost() {
+    List<Runnable> pings = new ArrayList<>();
+    List<Runnable> executions = startForeignWorker(pings, (context, input) -> 0);
+
+    for (int stall = 0; stall < 2; stall++) {
+      deliverTasks(WORKFLOW, 1);
+      loop.advance(MILLISECONDS.toNanos(2_000));
+      pings.removeFirst().run();
+      loop.advance(MILLISECONDS.toNanos(50));
+    }
+
+    assertThat(nodes.getFirst().idleReleaseCount).isOne();
+    assertThat(executions).hasSize(1);
+  }
+
+  @Test
+  void handlerThatAStallInterruptsIsReleasedAndStartsNoStep() {
+    List<Runnable> pings = new ArrayList<>();
+    var stepCount = new AtomicInteger();
+    List<Runnable> executions =
+        startForeignWorker(
+            pings,
+            (context, input) ->
+                context.step("book", Integer.class, step -> stepCount.incrementAndGet()));
+    deliverTasks(WORKFLOW, 1);
+    pings.removeFirst().run();
+
+    loop.advance(MILLISECONDS.toNanos(1_500));
+    executions.removeFirst().run();
+
+    assertThat(nodes.getFirst().idleReleaseCount).isOne();
+    assertThat(stepCount).hasValue(0);
+  }
+
+  @Test
+  void taskWithAnUncommittedStepStaysWithAStalledHost() {
+    List<Runnable> pings = new ArrayList<>();
+    List<Runnable> executions =
+        startForeignWorker(
+            pings,
+            (context, input) -> {
+              context.step("book", step -> loop.advance(MILLISECONDS.toNanos(1_500)));
+              return 0;
+            });
+    FakeNode node = nodes.getFirst();
+    node.endsTasks = true;
+    node.addTasks(1);
+    loop.advance(MILLISECONDS.toNanos(50));
+    pings.removeFirst().run();
+    loop.advance(MILLISECONDS.toNanos(50));
+
+    executions.removeFirst().run();
+    loop.advance(MILLISECONDS.toNanos(50));
+
+    assertThat(node.credits).isZero();
+    assertThat(node.idleReleaseCount).isZero();
+    assertThat(node.completedTaskCount).isOne();
+  }
+
+  /** Returns the executions of handlers. The host adds the answer to each ping to {@code pings}. */
+  private List<Runnable> startForeignWorker(List<Runnable> pings, Workflow<Integer, ?> handler) {
+    List<Runnable> executions = new ArrayList<>();
+    var foreign = new ForeignHandler<>(handler, DeclaredChanges.getDefaultInstance(), pings::add);
+    startWorker(
+        new HandlerEnvironment(executions::add, false, loop::getNanoTime, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, foreign)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    return executions;
   }
 
   /** Each task has its own partition, so that its token is unique. */
