@@ -50,6 +50,7 @@ public final class ConnectionMessenger implements PeerMessenger {
   private final Map<Integer, Receiver> receiversByWireId = new TreeMap<>();
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final Queue<Peer> peersToFlush = new ArrayDeque<>();
+  private final ConnectQueue connectQueue = new ConnectQueue();
   private final Peer.Host peerHost = new PeerHost();
   private @Nullable Identity identity;
   private long maxPropagationNanos;
@@ -192,6 +193,7 @@ public final class ConnectionMessenger implements PeerMessenger {
     if (identity != null) {
       List.copyOf(peers.values()).forEach(Peer::tick);
       peers.values().removeIf(Peer::isUnused);
+      connectQueue.tick();
       maxPropagationNanos =
           peers.keySet().stream().mapToLong(this::getPropagationNanos).max().orElse(0);
       loop.schedule(Peer.TICK_NANOS, this::tickPeers);
@@ -218,6 +220,16 @@ public final class ConnectionMessenger implements PeerMessenger {
       Connection connection = network.connect(node.getPeerAddress(), handler);
       connection.send(handshake);
       return connection;
+    }
+
+    @Override
+    public void requestConnect(Peer peer) {
+      connectQueue.addPeer(peer);
+    }
+
+    @Override
+    public void onConnectEnded(Peer peer) {
+      connectQueue.onConnectEnded(peer);
     }
 
     @Override

@@ -36,7 +36,10 @@ final class Peer {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final int SILENCE_TIMEOUT_TICKS = 10;
-  private static final int IDLE_TIMEOUT_TICKS = 150;
+
+  /** Exceeds the default interval of backups, whose coordinator needs a connection to each node. */
+  private static final int IDLE_TIMEOUT_TICKS = 600;
+
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int ACKNOWLEDGEMENT_TICKS = 2;
   private static final int SIMULTANEOUS_CONNECT_TICKS = 5;
@@ -51,6 +54,9 @@ final class Peer {
     /** Connects and sends the hello. Returns null if the address of the node is unknown. */
     @Nullable Connection connect(int nodeId, ConnectionHandler handler);
 
+    /** Calls {@link Peer#connectIfRequested} now or later. */
+    void requestConnect(Peer peer);
+
     /** Returns why the release of a node that has accepted the hello is refused, or null. */
     @Nullable String checkAnswer(Handshake answer);
 
@@ -59,6 +65,9 @@ final class Peer {
     void onMessage(int nodeId, Envelope envelope) throws InvalidProtocolBufferException;
 
     void onWritable();
+
+    /** The connection of {@code peer} has been established, or has failed. */
+    void onConnectEnded(Peer peer);
 
     void onDisconnect(int nodeId);
 
@@ -74,6 +83,7 @@ final class Peer {
   private final Queue<OutgoingFrame.Message> queue = new ArrayDeque<>();
   private long queuedBytes;
   private boolean flushScheduled;
+  private boolean isConnectRequested;
   private @Nullable Link link;
 
   /** An unanswered inbound connection that lost against a simultaneous outbound one. */
@@ -107,16 +117,21 @@ final class Peer {
   }
 
   boolean isUnused() {
-    return link == null && isIdle();
+    return link == null && !isConnectRequested && isIdle();
   }
 
   /** Returns false if the message was dropped. */
   boolean enqueue(PeerChannel channel, MessageLite message) {
     lastUsedTick = tickCount;
     if (link == null && loop.getNanoTime() - nextConnectNanos >= 0) {
-      connect();
+      if (!channel.isBroadcast()) {
+        connect();
+      } else if (!isConnectRequested) {
+        isConnectRequested = true;
+        host.requestConnect(this);
+      }
     }
-    if (link == null || queuedBytes >= MAX_QUEUED_BYTES) {
+    if ((link == null && !isConnectRequested) || queuedBytes >= MAX_QUEUED_BYTES) {
       return false;
     }
     var queued = new OutgoingFrame.Message(channel.getWireId(), message);
@@ -191,6 +206,7 @@ final class Peer {
       link.close();
       link = null;
     }
+    isConnectRequested = false;
     queue.clear();
     queuedBytes = 0;
   }
@@ -199,10 +215,23 @@ final class Peer {
     return tickCount - lastUsedTick > IDLE_TIMEOUT_TICKS;
   }
 
+  /** Returns whether it has opened the connection for which queued messages were waiting. */
+  boolean connectIfRequested() {
+    if (isConnectRequested && link == null) {
+      connect();
+      return link != null;
+    }
+    return false;
+  }
+
   private void connect() {
     var outbound = new Link(true);
     outbound.connection = host.connect(nodeId, outbound);
-    link = outbound.connection == null ? null : outbound;
+    if (outbound.connection == null) {
+      close();
+    } else {
+      link = outbound;
+    }
   }
 
   private OutgoingFrame takeFrame() {
@@ -240,6 +269,7 @@ final class Peer {
     nextConnectNanos = loop.getNanoTime() + backoffNanos;
     backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     host.onDisconnect(nodeId);
+    host.onConnectEnded(this);
   }
 
   private void closeStandbyLink() {
@@ -328,6 +358,7 @@ final class Peer {
       lastRefusal = "";
       flush();
       host.onWritable();
+      host.onConnectEnded(Peer.this);
     }
 
     void sendFrame(OutgoingFrame frame) {

@@ -3,21 +3,25 @@ package dev.mailrun.cluster.time;
 import dev.mailrun.cluster.wire.ClockMessage;
 import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * Collects the clocks of all members of a cluster that is too large for each node to sample them,
  * and sends each member the agreement.
  *
- * <p>Any node's poll is valid, so the choice of the poller affects only the cost. A node that
- * reached a majority keeps polling until one with a lower ID polls it. When no result arrives,
- * about {@link #POLLERS_PER_TICK} nodes try in each tick. A result refers to the member's own
- * monotonic clock, so a later fault of the poller's clocks does not affect it.
+ * <p>Any node's poll is valid, so the choice of the poller affects only the cost. When no result
+ * arrives, about {@link #POLLERS_PER_PERIOD} nodes begin to poll in each period. Connecting to a
+ * majority can take many polls, so each goes on while more members answer, until it gets a result.
+ * One that reaches a majority goes on until it gets the result of a node with a lower ID. A result
+ * refers to the member's own monotonic clock, so a later fault of the poller's clocks does not
+ * affect it.
  */
 final class ClockPoller {
-  private static final int POLLERS_PER_TICK = 5;
+  private static final int POLLERS_PER_PERIOD = 5;
 
   /** A poll of N members is repeated every N divided by this many ticks. */
   private static final int MEMBERS_PER_TICK = 100;
@@ -29,8 +33,14 @@ final class ClockPoller {
   private final int selfNodeId;
   private final PeerMessenger messenger;
   private final Map<Integer, Reply> repliesByNodeId = new TreeMap<>();
+
+  /** The members that have answered since this node began to poll, however late. */
+  private final Set<Integer> answeredNodeIds = new HashSet<>();
+
+  private boolean hasNewAnswer;
   private boolean open;
-  private boolean regularPoller;
+  private boolean isPolling;
+  private boolean hadMajority;
   private long tickCount;
   private long pollTick;
   private long resultTick = Integer.MIN_VALUE;
@@ -44,30 +54,41 @@ final class ClockPoller {
   void pollIfDue(ClockMembers members, ClockMessage.Builder request) {
     tickCount++;
     int periodTicks = Math.ceilDiv(members.getCount(), MEMBERS_PER_TICK);
-    boolean due =
-        regularPoller
-            ? tickCount - pollTick >= periodTicks
-            : tickCount - resultTick > periodTicks + MAX_POLL_TICKS && isOwnTick(members);
-    if (due && !open) {
+    if (open || (isPolling && tickCount - pollTick < periodTicks)) {
+      return;
+    }
+    if (!isPolling || !(hadMajority || hasNewAnswer)) {
+      answeredNodeIds.clear();
+      hadMajority = false;
+      isPolling =
+          tickCount - resultTick > periodTicks + MAX_POLL_TICKS && isOwnTick(members, periodTicks);
+    }
+    if (isPolling) {
       open = true;
-      regularPoller = true;
+      hasNewAnswer = false;
       pollTick = tickCount;
       ClockMessage message = request.setPoll(true).build();
       members.otherNodeIds().forEach(id -> messenger.sendNow(id, PeerChannel.CLOCK, message));
     }
   }
 
-  private boolean isOwnTick(ClockMembers members) {
+  private boolean isOwnTick(ClockMembers members, int periodTicks) {
     long rank = members.otherNodeIds().stream().filter(id -> id < selfNodeId).count();
-    return (rank + tickCount) % Math.ceilDiv(members.getCount(), POLLERS_PER_TICK) == 0;
+    return (rank + tickCount) % Math.ceilDiv(members.getCount() * periodTicks, POLLERS_PER_PERIOD)
+        == 0;
   }
 
-  void onPolledBy(int nodeId) {
-    regularPoller &= selfNodeId < nodeId;
-  }
-
-  void onResult() {
+  void onResult(int pollerId) {
     resultTick = tickCount;
+    if (!hadMajority || pollerId < selfNodeId) {
+      // Results of the open poll could stop the other poller too.
+      isPolling = false;
+      closePoll();
+    }
+  }
+
+  void onAnswer(int nodeId) {
+    hasNewAnswer |= isPolling && answeredNodeIds.add(nodeId);
   }
 
   /** Adds a reply to the open poll, if any, and returns whether all members have answered it. */
@@ -89,7 +110,7 @@ final class ClockPoller {
 
   /** {@code uptime} is this machine's, and was read after every reply had arrived. */
   void sendResults(Agreement agreement, UptimeReading uptime) {
-    onResult();
+    resultTick = tickCount;
     repliesByNodeId.forEach(
         (nodeId, reply) ->
             messenger.send(nodeId, PeerChannel.CLOCK, createResult(reply, agreement, uptime)));
@@ -111,13 +132,13 @@ final class ClockPoller {
   }
 
   void endPoll(ClockMembers members) {
-    regularPoller &= hasMajority(members);
+    hadMajority = hasMajority(members);
     closePoll();
   }
 
   /** A node whose clocks are interrupted during a poll leaves the next one to others. */
   void discardPoll() {
-    regularPoller &= !open;
+    isPolling &= !open;
     closePoll();
   }
 

@@ -332,7 +332,9 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     roundTime = steadyClock.getMonotonicTime();
     steadyClock.followWallClock();
     List<Integer> targets = samples.selectTargets(members.get().peerIds(), roundTime);
-    if (roundTime >= voteExpiryTime && lastPollerId != null && !targets.contains(lastPollerId)) {
+    // Votes also expire between two polls of a large cluster, whose poller cannot answer all nodes.
+    boolean needsPeer = roundTime >= voteExpiryTime && !(confirmed && samples.isComplete());
+    if (needsPeer && lastPollerId != null && !targets.contains(lastPollerId)) {
       targets.add(lastPollerId);
     }
     if (!samplesAllMembers() && roundTime >= nextPollTickTime) {
@@ -399,8 +401,11 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
       onRequest(nodeId, message);
     } else if (round > 0 && round <= lastRound) {
       onUpperBound(nodeId, round, message, now);
-    } else if (message.getSession() == session
-        && now - message.getRequestTimeNanos() <= settings.getSampleLifetimeNanos()) {
+    } else if (message.getSession() == session) {
+      poller.onAnswer(nodeId);
+      if (now - message.getRequestTimeNanos() > settings.getSampleLifetimeNanos()) {
+        return;
+      }
       if (message.getPoll()) {
         onPollResult(nodeId, message, now);
       } else {
@@ -422,11 +427,8 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
   }
 
   private void onRequest(int nodeId, ClockMessage request) {
-    if (request.getPoll()) {
-      poller.onPolledBy(nodeId);
-      if (request.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED) {
-        lastPollerId = nodeId;
-      }
+    if (request.getPoll() && request.getStatus() != CLOCK_STATUS_UNSYNCHRONIZED) {
+      lastPollerId = nodeId;
     }
     sendReply(nodeId, request);
   }
@@ -457,7 +459,7 @@ public final class MajorityClock implements ClusterClock, AutoCloseable {
     long replyTime = result.getRequestTimeNanos();
     var uptime = new UptimeReading(result.getBootId(), result.getUptimeNanos(), replyTime);
     pollerUptime = new PollerUptime(nodeId, uptime, now);
-    poller.onResult();
+    poller.onResult(nodeId);
     acceptVote(Agreement.fromMessage(result.getAgreement(), replyTime, replyTime));
     updateAgreement(null);
   }

@@ -13,7 +13,9 @@ import dev.mailrun.transport.peer.PeerChannel;
 import dev.mailrun.transport.peer.PeerMessenger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -29,6 +31,12 @@ final class ClockSimulation {
   long maxLatencyNanos = 300_000;
   double lossProbability;
   long messageCount;
+
+  /** What a connection costs each of its two nodes, which handle one handshake at a time. */
+  long handshakeNanos;
+
+  /** Nodes share partitions, and so sample each other, within groups of this size. */
+  int groupSize = Integer.MAX_VALUE;
 
   /**
    * Whether time may lag once a restarted node could take it from a suspended one with a wrong wall
@@ -136,6 +144,11 @@ final class ClockSimulation {
     /** The rate error of the monotonic clock. The wall clock has none, as under NTP. */
     long driftPartsPerMillion;
 
+    /** When each connection of this node is established. */
+    final Map<Integer, Long> connectedNanosByNodeId = new HashMap<>();
+
+    long sentCount;
+    private long handshakesEndNanos;
     private final int id;
     private final List<Runnable> deferredTasks = new ArrayList<>();
     private Receiver receiver;
@@ -170,7 +183,9 @@ final class ClockSimulation {
     void startProcess() {
       List<Integer> peerIds =
           IntStream.range(0, nodes.size()).filter(other -> other != id).boxed().toList();
-      var members = new ClockMembers(peerIds, peerIds, /* isOnlyVoter= */ false);
+      List<Integer> sampledIds =
+          peerIds.stream().filter(other -> other / groupSize == id / groupSize).toList();
+      var members = new ClockMembers(peerIds, sampledIds, /* isOnlyVoter= */ false);
       clock =
           new MajorityClock(
               id,
@@ -334,12 +349,30 @@ final class ClockSimulation {
     @Override
     public void sendNow(int nodeId, PeerChannel channel, MessageLite message) {
       messageCount++;
+      sentCount++;
       Node target = getNode(nodeId);
       if (!isolated && !target.isolated && random.nextDouble() >= lossProbability) {
         target.runLater(
-            sendDelayNanos + random.nextLong(maxLatencyNanos),
+            connectTo(target) + sendDelayNanos + random.nextLong(maxLatencyNanos),
             () -> target.receive(id, message.toByteString()));
       }
+    }
+
+    /** Returns the time until the connection is established, which a stopped node refuses. */
+    private long connectTo(Node target) {
+      if (target.clock == null) {
+        return 0;
+      }
+      long connectedNanos =
+          connectedNanosByNodeId.computeIfAbsent(
+              target.id, _ -> Math.max(queueHandshake(), target.queueHandshake()));
+      target.connectedNanosByNodeId.put(id, connectedNanos);
+      return Math.max(0, connectedNanos - getTrueNanos());
+    }
+
+    private long queueHandshake() {
+      handshakesEndNanos = Math.max(handshakesEndNanos, getTrueNanos()) + handshakeNanos;
+      return handshakesEndNanos;
     }
 
     @Override

@@ -17,4 +17,9 @@ public enum PeerChannel {
   public int getWireId() {
     return wireId;
   }
+
+  /** Returns whether one node may send to all others at once on this channel. */
+  public boolean isBroadcast() {
+    return this == CLOCK || this == BACKUP;
+  }
 }

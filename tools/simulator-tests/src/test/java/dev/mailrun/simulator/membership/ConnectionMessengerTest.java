@@ -65,10 +65,34 @@ class ConnectionMessengerTest {
     }
     assertThat(first.disconnectCount).isZero();
 
-    runMillis(31_000);
+    runMillis(121_000);
 
     assertThat(first.messenger.getConnectionCount()).isZero();
     assertThat(second.messenger.getConnectionCount()).isZero();
+  }
+
+  @Test
+  void aBroadcastConnectsToFewNodesAtATimeAndDelaysNoOtherChannel() {
+    List<SilentNode> silentNodes = new ArrayList<>();
+    for (int nodeId = 10; nodeId < 110; nodeId++) {
+      network
+          .addMachine("node" + nodeId)
+          .startProcess(Assertions::fail)
+          .listen(
+              "node" + nodeId + ":7422",
+              () -> {
+                silentNodes.add(new SilentNode());
+                return silentNodes.getLast();
+              });
+      first.messenger.send(nodeId, PeerChannel.BACKUP, BytesValue.getDefaultInstance());
+    }
+    first.send(2, "a");
+
+    runMillis(100);
+    assertThat(second.received).containsExactly("a");
+    assertThat(silentNodes).hasSize(8);
+    runMillis(3_000);
+    assertThat(silentNodes).hasSize(100);
   }
 
   @Test
@@ -253,6 +277,14 @@ class ConnectionMessengerTest {
                 .build());
       }
     }
+
+    @Override
+    public void onClose(Connection connection, Throwable cause) {}
+  }
+
+  private static final class SilentNode implements ConnectionHandler {
+    @Override
+    public void onFrame(Connection connection, byte[] frame) {}
 
     @Override
     public void onClose(Connection connection, Throwable cause) {}

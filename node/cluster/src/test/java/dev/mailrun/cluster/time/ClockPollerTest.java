@@ -1,0 +1,63 @@
+package dev.mailrun.cluster.time;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mailrun.cluster.time.ClockSimulation.Node;
+import java.util.Comparator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cluster in which a node needs much longer than one poll to connect to a majority. */
+class ClockPollerTest {
+  private static final int NODE_COUNT = 500;
+
+  private final ClockSimulation cluster = new ClockSimulation(NODE_COUNT, 1);
+
+  @BeforeEach
+  void startNodes() {
+    cluster.handshakeNanos = ofMillis(20).toNanos();
+    cluster.groupSize = 10;
+    cluster.nodes.forEach(Node::start);
+    cluster.advance(ofSeconds(15));
+  }
+
+  @Test
+  void coldStartEstablishesTimeWithFewConnections() {
+    cluster.nodes.forEach(Node::assertAvailable);
+    assertThat(countConnections()).isLessThan(60 * NODE_COUNT);
+  }
+
+  @Test
+  void deadPollerIsReplacedWithFewConnections() {
+    Node poller = findBusiestNode();
+    long earlierCount = countConnections();
+
+    poller.kill();
+
+    Node successor = findBusiestNode();
+    assertThat(successor.sentCount).as("polls and results").isGreaterThan(4 * NODE_COUNT);
+    successor.assertAccurate(20);
+    assertThat(countConnections() - earlierCount).isLessThan(40 * NODE_COUNT);
+  }
+
+  @Test
+  void pollerSendsOnlyItsPollsAndResults() {
+    assertThat(findBusiestNode().sentCount).isBetween(4L * NODE_COUNT, 5L * NODE_COUNT);
+  }
+
+  /** Waits for 15 s, and returns the node that sends the most in the next two periods. */
+  private Node findBusiestNode() {
+    cluster.advance(ofSeconds(15));
+    cluster.nodes.forEach(node -> node.sentCount = 0);
+    cluster.advance(ofSeconds(5));
+    return cluster.nodes.stream()
+        .max(Comparator.comparingLong(node -> node.sentCount))
+        .orElseThrow();
+  }
+
+  private long countConnections() {
+    return cluster.nodes.stream().mapToLong(node -> node.connectedNanosByNodeId.size()).sum() / 2;
+  }
+}
