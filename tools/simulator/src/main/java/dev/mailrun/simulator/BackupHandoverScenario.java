@@ -20,6 +20,7 @@ import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -42,10 +43,19 @@ final class BackupHandoverScenario {
           64 << 10,
           new BackupSettings.Limits(1 << 10, 1 << 16, 1_000, 1_000));
 
+  /** Every slot is due for a new base in every backup. */
+  private static final BackupSettings RENEWING_SETTINGS =
+      new BackupSettings(
+          SETTINGS.interval(),
+          SETTINGS.retention(),
+          SETTINGS.bytesPerSecond(),
+          new BackupSettings.Limits(1 << 10, 1 << 16, 1_000, 1));
+
   private final Simulation simulation;
   private final SimulatedObjectStore store;
   private final BackupChecker checker;
   private final Set<String> exportIds = new LinkedHashSet<>();
+  private long lostSequence;
   private boolean killsCoordinator;
   private boolean hasSeveralExporters;
 
@@ -109,8 +119,49 @@ final class BackupHandoverScenario {
     scenario.waitForBackup();
   }
 
+  /**
+   * A node dies while it writes bases, which all chunks of an idle cluster are. That backup must
+   * still be restorable.
+   */
+  static void runWithLostExporter(Simulation simulation) {
+    var scenario = new BackupHandoverScenario(simulation);
+    scenario.planWorkloads();
+    simulation.scheduler.runFor(HANDOVER_PERIOD);
+    simulation.heal();
+    scenario.enableBackups(RENEWING_SETTINGS);
+    scenario.store.addWriteListener(scenario::killExporter);
+    simulation.cluster.waitUntil(
+        "an exporter dies", () -> scenario.lostSequence > 0, Simulation.PROGRESS_TIMEOUT);
+    scenario.waitForBackup();
+    List<BackupName> names = scenario.checker.listRestorable();
+    if (names.stream().noneMatch(name -> name.getSequence() == scenario.lostSequence)) {
+      throw new Violation("backup", "backup " + scenario.lostSequence + " is not in " + names);
+    }
+    simulation.heal();
+    scenario.waitForBackup();
+  }
+
+  /** Kills the writer of a chunk, {@code data/CLUSTER/SEQUENCE-TOKEN/SLOT-N}, once. */
+  private void killExporter(String name) {
+    if (lostSequence > 0 || !SimulatedObjectStore.isChunk(name)) {
+      return;
+    }
+    String[] parts = name.split("[/-]", -1);
+    Optional<SimulatedNode> exporter =
+        simulation.cluster.findLeader(Slots.findRunId(Integer.parseInt(parts[parts.length - 2])));
+    if (exporter.isPresent()
+        && !exporter.equals(simulation.cluster.findLeader(Slots.findRunId(0)))) {
+      lostSequence = Long.parseLong(parts[parts.length - 4]);
+      simulation.scheduler.schedule(Duration.ZERO, () -> killNode(exporter.get()));
+    }
+  }
+
   private void enableBackups() {
-    simulation.cluster.enableBackups(new NodeBackups(SETTINGS, store, this::recordSnapshot));
+    enableBackups(SETTINGS);
+  }
+
+  private void enableBackups(BackupSettings settings) {
+    simulation.cluster.enableBackups(new NodeBackups(settings, store, this::recordSnapshot));
     simulation.allowFailoverDelay();
     waitForBackup();
   }
@@ -203,10 +254,11 @@ final class BackupHandoverScenario {
   }
 
   private void killCoordinator() {
+    simulation.cluster.findLeader(Slots.findRunId(0)).ifPresent(this::killNode);
+  }
+
+  private void killNode(SimulatedNode node) {
     Duration downtime = Duration.ofSeconds(simulation.random.nextBoolean() ? 1 : 20);
-    simulation
-        .cluster
-        .findLeader(Slots.findRunId(0))
-        .ifPresent(node -> simulation.faults.inject(FaultKind.KILL_NODE, node, downtime));
+    simulation.faults.inject(FaultKind.KILL_NODE, node, downtime);
   }
 }

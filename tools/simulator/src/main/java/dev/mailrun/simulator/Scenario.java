@@ -100,6 +100,8 @@ enum Scenario {
   BACKED_UP_HANDOVERS(BackupHandoverScenario::run, BackupHandoverScenario::drawShape),
   BACKED_UP_STALE_LISTING(
       BackupHandoverScenario::runWithStaleListing, BackupHandoverScenario::drawShape),
+  BACKED_UP_LOST_EXPORTER(
+      BackupHandoverScenario::runWithLostExporter, BackupHandoverScenario::drawShape),
   BACKED_UP_SLOW_DISKS(BackupHandoverScenario::runWithSlowDisks, BackupHandoverScenario::drawShape),
   BACKED_UP_LOCATION_FAULTS(BackupLocationScenario::run, BackupHandoverScenario::drawShape),
   BACKED_UP_GAPS(ContinuousBackupScenario.wrapDataLoss(RandomScenarios::runMixed)),

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -214,7 +215,8 @@ final class BackupCoordinator {
         failure = e.getMessage() + " in the backup-location of the coordinating node";
       }
     }
-    return new ExportCollector.Result(present, failure, exports.haveAllFailed());
+    return new ExportCollector.Result(
+        present, failure, exports.haveAllFailed(), exports.lacksBases());
   }
 
   private void recordBackup(BackupName name) {
@@ -242,11 +244,16 @@ final class BackupCoordinator {
           "The changes of {} slots since the last backup are unknown, so they are copied in full",
           unchainedSlotCount);
     }
+    boolean hasAllExports = exports.failure().isEmpty() && !exports.lacksBases();
+    // Coordinators may lack different exports, and those manifests must not share a name.
+    String id =
+        hasAllExports
+            ? plan.getExportId()
+            : BackupName.createId(BackupName.parseSequence(head.nextId()), random.nextLong());
     var name =
         new BackupName(
             map.getClusterId(),
-            // Coordinators may lack different exports, and those manifests must not share a name.
-            exports.failure().isEmpty() ? plan.getExportId() : head.nextId(),
+            id,
             plan.getWindowStart(),
             plan.getWindowEnd(),
             Math.min(bases.getMin(), BackupName.parseSequence(head.nextId())),
@@ -266,7 +273,7 @@ final class BackupCoordinator {
     environment.execute(
         () -> {
           // Nodes drop their results once another coordinator has published them.
-          if (!exports.failure().isEmpty() && hasManifestSince(name)) {
+          if (!hasAllExports && hasManifestSince(name)) {
             return false;
           }
           repository.writeManifest(name, manifest);
@@ -365,8 +372,16 @@ final class BackupCoordinator {
   }
 
   private void publishStatus(ClusterMap map, String failure) {
-    BackupMessage message =
-        BackupMessage.newBuilder().setStatus(status.setFailure(failure)).build();
-    map.getNodesList().forEach(node -> sender.accept(node.getId(), message));
+    BackupStatus common = status.setFailure(failure).clone().clearTrimPositions().build();
+    Map<Integer, Map<Integer, Long>> positionsByNodeId =
+        TrimPositions.divideByNode(status.getTrimPositionsMap(), map);
+    for (NodeInfo node : map.getNodesList()) {
+      Map<Integer, Long> positions = positionsByNodeId.getOrDefault(node.getId(), Map.of());
+      sender.accept(
+          node.getId(),
+          BackupMessage.newBuilder()
+              .setStatus(common.toBuilder().putAllTrimPositions(positions))
+              .build());
+    }
   }
 }

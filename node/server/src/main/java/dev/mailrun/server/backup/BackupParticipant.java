@@ -211,7 +211,7 @@ final class BackupParticipant {
   }
 
   private StepReply pollExport(
-      Attempt current, String clusterId, StepRequest request, Consumer<StepReply> onEnd) {
+      Attempt current, String clusterId, StepRequest request, Consumer<StepReply> onProgress) {
     if (current.export == null && request.hasPlan() && current.slotRanges != null) {
       current.export =
           new NodeExport(
@@ -224,7 +224,7 @@ final class BackupParticipant {
                   request.getPreviousPartitionsList(),
                   environment.settings().limits()),
               partitions.getContext().store()::estimateSizeBytes,
-              onEnd);
+              onProgress);
     }
     NodeExport export = current.export;
     if (export == null) {

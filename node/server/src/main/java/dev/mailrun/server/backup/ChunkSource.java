@@ -29,7 +29,7 @@ final class ChunkSource {
   private final List<PartitionExport> partitions = new ArrayList<>();
   private final ArrayDeque<DueBase> dueBases;
   private @Nullable PartitionExport basePartition;
-  private boolean hasBegunBase;
+  private @Nullable List<PartitionCut> incrementCuts;
   private int incrementIndex;
 
   /** What the node exports. */
@@ -104,7 +104,9 @@ final class ChunkSource {
     }
     if (!dueBases.isEmpty() && mayBeginBase) {
       DueBase base = dueBases.removeFirst();
-      hasBegunBase = true;
+      if (incrementCuts == null) {
+        incrementCuts = listCuts();
+      }
       basePartition = base.partition();
       basePartition.beginBase(base.slots());
       return Chunk.EMPTY;
@@ -112,8 +114,9 @@ final class ChunkSource {
     return null;
   }
 
-  boolean hasBegunBase() {
-    return hasBegunBase;
+  /** Describes the chunks that preceded the first base, or returns null if none has begun. */
+  @Nullable List<PartitionCut> findIncrementCuts() {
+    return incrementCuts;
   }
 
   /** Describes the chunks, once all have been read. */

@@ -12,7 +12,6 @@ import dev.mailrun.server.backup.format.StepReply;
 import dev.mailrun.server.backup.format.StepRequest;
 import dev.mailrun.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,12 +61,11 @@ final class CutAttempt {
   private final Consumer<String> onFailure;
   private final List<Integer> allNodeIds;
   private final Map<Integer, StepReply> replies = new TreeMap<>();
-  private final Map<Integer, Long> lastHeardNanos = new HashMap<>();
+  private final NodePoller poller;
   private final Map<Integer, Long> sessionTokensByNodeId = new TreeMap<>();
   private final Map<Integer, List<LeaderTerm>> termsByNodeId = new TreeMap<>();
   private LeaderTerms terms = new LeaderTerms();
   private LeaderTerms openedTerms = terms;
-  private List<Integer> nodeIds = List.of();
   private Step step = Step.STEP_PROBE;
   private long deadlineNanos;
 
@@ -85,6 +83,7 @@ final class CutAttempt {
     this.allNodeIds = allNodeIds;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
+    poller = new NodePoller(loop, nodeId -> sendRequest(nodeId, step));
   }
 
   void start() {
@@ -97,10 +96,9 @@ final class CutAttempt {
     if (!repliedId.equals(plan.getExportId())
         || step == Step.STEP_CLOSE
         || reply.getStep() != step
-        || !nodeIds.contains(nodeId)) {
+        || !poller.recordAnswer(nodeId)) {
       return;
     }
-    lastHeardNanos.put(nodeId, loop.getNanoTime());
     if (step == Step.STEP_OPEN) {
       sessionTokensByNodeId.putIfAbsent(nodeId, reply.getSessionToken());
     }
@@ -113,9 +111,12 @@ final class CutAttempt {
     } else if (reply.getSessionToken() != sessionTokensByNodeId.getOrDefault(nodeId, 0L)) {
       fail("Node " + nodeId + " has opened its session again");
     } else if (!reply.getInProgress()) {
-      replies.put(nodeId, reply);
+      if (replies.put(nodeId, reply) == null && step == Step.STEP_PROBE) {
+        // A new coordinator of a large cluster may still be connecting to the other nodes.
+        deadlineNanos = loop.getNanoTime() + STEP_TIMEOUT_NANOS;
+      }
       terms.addTerms(nodeId, reply.getTermsList());
-      if (!isGatheringNodes() || replies.size() == nodeIds.size()) {
+      if (!isGatheringNodes() || replies.size() == poller.countNodes()) {
         tryEndStep();
       }
     }
@@ -130,7 +131,7 @@ final class CutAttempt {
   }
 
   private void tryEndStep() {
-    boolean haveAllReplied = replies.size() == nodeIds.size();
+    boolean haveAllReplied = replies.size() == poller.countNodes();
     if (step == Step.STEP_SNAPSHOT ? !haveAllReplied : terms.findUncoveredSlot() >= 0) {
       return;
     }
@@ -174,13 +175,9 @@ final class CutAttempt {
 
   private void beginStep(Step next, List<Integer> nextNodeIds) {
     step = next;
-    nodeIds = nextNodeIds;
     replies.clear();
     terms = new LeaderTerms();
-    for (int nodeId : nodeIds) {
-      lastHeardNanos.put(nodeId, loop.getNanoTime());
-      sendRequest(nodeId, step);
-    }
+    poller.start(nextNodeIds);
   }
 
   /** Repeats the requests, which may be dropped, and which find the leaders that are new. */
@@ -194,16 +191,10 @@ final class CutAttempt {
     long nowNanos = loop.getNanoTime();
     boolean isLate = nowNanos - deadlineNanos > 0;
     boolean waitsForSilentNodes = !isLate && (step == Step.STEP_PROBE || step == Step.STEP_CONFIRM);
-    for (int nodeId : nodeIds) {
-      if (!waitsForSilentNodes
-          && nowNanos - lastHeardNanos.getOrDefault(nodeId, nowNanos)
-              > BLOCKING_SILENCE_TIMEOUT_NANOS) {
-        fail("Node " + nodeId + " does not answer");
-        return;
-      }
-      sendRequest(nodeId, step);
-    }
-    if (isLate) {
+    List<Integer> silentIds = poller.listSilentNodes(BLOCKING_SILENCE_TIMEOUT_NANOS);
+    if (!waitsForSilentNodes && !silentIds.isEmpty()) {
+      fail("Node " + silentIds.getFirst() + " does not answer");
+    } else if (isLate) {
       fail(
           step == Step.STEP_SNAPSHOT
               ? "The snapshots were not opened in time"
@@ -213,6 +204,7 @@ final class CutAttempt {
                   + step
                   + " in time");
     } else {
+      poller.repeatRequests();
       loop.schedule(POLL_INTERVAL_NANOS, this::pollNodes);
     }
   }

@@ -14,14 +14,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Starts the exports of a cut, and waits until each has ended or its node is silent. No failure
- * ends the export of another node. Several coordinators may collect the same exports.
+ * ends the export of another node, and a node that is lost amid its bases has still contributed its
+ * increments. Several coordinators may collect the same exports.
  */
 final class ExportCollector {
   /** An export blocks nothing, and a backup without it cannot be restored. */
@@ -32,22 +35,28 @@ final class ExportCollector {
   /**
    * The outcome of all exports.
    *
-   * @param partitions those of the nodes that have succeeded
+   * @param partitions those of the nodes that have succeeded, or were lost after their increments
    * @param failure that of the first other node, or empty
    * @param haveAllFailed whether no coordinator can have a result of any node
+   * @param lacksBases whether a node was lost after its increments, so that another coordinator may
+   *     have more of its export
    */
-  record Result(List<PartitionCut> partitions, String failure, boolean haveAllFailed) {}
+  record Result(
+      List<PartitionCut> partitions, String failure, boolean haveAllFailed, boolean lacksBases) {}
 
   private final EventLoop loop;
   private final BiConsumer<Integer, BackupMessage> sender;
   private final CutAttempt.Result cut;
-  private final List<PartitionCut> previousPartitions;
+  private final NavigableMap<Integer, PartitionCut> previousByFirstSlot = new TreeMap<>();
   private final Consumer<Result> onEnd;
   private final Map<Integer, StepReply> results = new TreeMap<>();
   private final Set<Integer> startedNodeIds = new HashSet<>();
+  private final Map<Integer, StepReply> incrementsByNodeId = new HashMap<>();
 
-  /** Of the nodes without a result. */
-  private final Map<Integer, Long> lastHeardNanos = new HashMap<>();
+  /** Polls the nodes without a result. */
+  private final NodePoller poller;
+
+  private boolean lacksBases;
 
   ExportCollector(
       EventLoop loop,
@@ -58,43 +67,46 @@ final class ExportCollector {
     this.loop = loop;
     this.sender = sender;
     this.cut = cut;
-    this.previousPartitions = previousPartitions;
+    previousPartitions.forEach(part -> previousByFirstSlot.put(part.getFirstSlot(), part));
     this.onEnd = onEnd;
+    poller = new NodePoller(loop, this::sendRequest);
   }
 
   void start() {
-    cut.plan().getNodeIdsList().forEach(nodeId -> lastHeardNanos.put(nodeId, loop.getNanoTime()));
-    pollNodes();
+    poller.start(cut.plan().getNodeIdsList());
+    loop.schedule(POLL_INTERVAL_NANOS, this::pollNodes);
   }
 
   void onReply(int nodeId, String repliedId, StepReply reply) {
     if (repliedId.equals(cut.plan().getExportId())
         && (reply.getStep() == Step.STEP_EXPORT || reply.getStep() == Step.STEP_POLL)
-        && lastHeardNanos.replace(nodeId, loop.getNanoTime()) != null) {
+        && poller.recordAnswer(nodeId)) {
       startedNodeIds.add(nodeId);
       if (!reply.getInProgress()) {
         addResult(nodeId, reply);
+      } else if (reply.getPartitionsCount() > 0) {
+        incrementsByNodeId.put(nodeId, reply);
       }
     }
   }
 
   private void pollNodes() {
-    for (int nodeId : cut.plan().getNodeIdsList()) {
-      Long heardNanos = lastHeardNanos.get(nodeId);
-      if (heardNanos != null && loop.getNanoTime() - heardNanos > SILENCE_TIMEOUT_NANOS) {
-        addResult(nodeId, StepReply.newBuilder().setFailure("It does not answer").build());
-      } else if (heardNanos != null) {
-        sender.accept(
-            nodeId,
-            BackupMessage.newBuilder()
-                .setBackupId(cut.plan().getExportId())
-                .setRequest(createRequest(nodeId))
-                .build());
-      }
+    for (int nodeId : poller.listSilentNodes(SILENCE_TIMEOUT_NANOS)) {
+      addResult(nodeId, StepReply.newBuilder().setFailure("It does not answer").build());
     }
-    if (!lastHeardNanos.isEmpty()) {
+    if (poller.countNodes() > 0) {
+      poller.repeatRequests();
       loop.schedule(POLL_INTERVAL_NANOS, this::pollNodes);
     }
+  }
+
+  private void sendRequest(int nodeId) {
+    sender.accept(
+        nodeId,
+        BackupMessage.newBuilder()
+            .setBackupId(cut.plan().getExportId())
+            .setRequest(createRequest(nodeId))
+            .build());
   }
 
   private StepRequest.Builder createRequest(int nodeId) {
@@ -107,16 +119,30 @@ final class ExportCollector {
     }
     StepRequest.Builder request =
         StepRequest.newBuilder().setStep(Step.STEP_EXPORT).setPlan(cut.plan());
-    previousPartitions.stream()
-        .filter(part -> slotRanges.stream().anyMatch(PartitionExport.getSlots(part)::overlaps))
+    slotRanges.stream()
+        .flatMap(this::streamPreviousPartitions)
+        .distinct()
         .forEach(part -> request.addPreviousPartitions(part.toBuilder().clearLayers()));
     return request;
   }
 
+  private Stream<PartitionCut> streamPreviousPartitions(SlotRange slots) {
+    Integer firstSlot = previousByFirstSlot.floorKey(slots.firstSlot());
+    return firstSlot == null
+        ? Stream.empty()
+        : previousByFirstSlot.subMap(firstSlot, slots.endSlot()).values().stream();
+  }
+
   private void addResult(int nodeId, StepReply reply) {
-    lastHeardNanos.remove(nodeId);
-    results.put(nodeId, reply);
-    if (lastHeardNanos.isEmpty()) {
+    poller.removeNode(nodeId);
+    StepReply increments = incrementsByNodeId.remove(nodeId);
+    if (increments != null && !reply.getFailure().isEmpty() && !reply.getHasExportFailed()) {
+      lacksBases = true;
+      results.put(nodeId, increments);
+    } else {
+      results.put(nodeId, reply);
+    }
+    if (poller.countNodes() == 0) {
       onEnd.accept(
           new Result(
               results.values().stream().flatMap(each -> each.getPartitionsList().stream()).toList(),
@@ -125,7 +151,8 @@ final class ExportCollector {
                   .map(result -> "Node " + result.getKey() + ": " + result.getValue().getFailure())
                   .findFirst()
                   .orElse(""),
-              results.values().stream().allMatch(StepReply::getHasExportFailed)));
+              results.values().stream().allMatch(StepReply::getHasExportFailed),
+              lacksBases));
     }
   }
 }

@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.server.backup.PartitionExport.Chunk;
 import dev.mailrun.server.backup.format.ExportPlan;
+import dev.mailrun.server.backup.format.PartitionCut;
 import dev.mailrun.server.backup.format.Step;
 import dev.mailrun.server.backup.format.StepReply;
 import dev.mailrun.server.partition.BackupSession;
 import dev.mailrun.storage.StateStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,7 @@ final class NodeExport {
   private final BackupEnvironment environment;
   private final BackupSession session;
   private final String clusterId;
-  private final Consumer<StepReply> onEnd;
+  private final Consumer<StepReply> onProgress;
   private final ChunkSource.Request request;
   private final ToLongFunction<SlotRange> sizes;
   private final long startNanos;
@@ -54,12 +56,12 @@ final class NodeExport {
       String clusterId,
       ChunkSource.Request request,
       ToLongFunction<SlotRange> sizes,
-      Consumer<StepReply> onEnd) {
+      Consumer<StepReply> onProgress) {
     this.environment = environment;
     this.session = session;
     this.clusterId = clusterId;
     this.sizes = sizes;
-    this.onEnd = onEnd;
+    this.onProgress = onProgress;
     this.request = request;
     startNanos = environment.loop().getNanoTime();
     nextReadNanos = startNanos;
@@ -115,7 +117,7 @@ final class NodeExport {
     if (reply.getInProgress()) {
       reply = result.setStep(Step.STEP_EXPORT).build();
       session.close();
-      onEnd.accept(reply);
+      onProgress.accept(reply);
     }
   }
 
@@ -134,6 +136,14 @@ final class NodeExport {
       }
       return;
     }
+    List<PartitionCut> incrementCuts = source == null ? null : source.findIncrementCuts();
+    if (incrementCuts != null && reply.getPartitionsCount() == 0) {
+      if (uploadCount > 0) {
+        return;
+      }
+      reply = reply.toBuilder().addAllPartitions(incrementCuts).build();
+      onProgress.accept(reply);
+    }
     isReading = true;
     long delayNanos = nextReadNanos - environment.loop().getNanoTime();
     if (delayNanos > 0) {
@@ -141,7 +151,7 @@ final class NodeExport {
       return;
     }
     nextReadNanos = environment.loop().getNanoTime();
-    if (source == null || !source.hasBegunBase()) {
+    if (incrementCuts == null) {
       baseEndNanos = nextReadNanos + environment.settings().getBasePeriod().toNanos();
     }
     boolean mayBeginBase = nextReadNanos - baseEndNanos < 0;
