@@ -407,7 +407,7 @@ public final class PartitionEngine {
 
   private @Nullable ItemPrefetch createHistoryPrefetch(RunHandle handle) {
     return ArchivedRun.hasHistory(Objects.requireNonNull(handle.getRun()), state.getContext())
-        ? handle.createPrefetch(copy -> copy.getItems().findArchivedHistory())
+        ? handle.createPrefetch(ArchivedRun::prefetchHistory)
         : null;
   }
 

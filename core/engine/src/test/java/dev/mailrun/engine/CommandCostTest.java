@@ -11,14 +11,14 @@ import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.item.InlineLimits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A log entry has up to 512 commands and cannot yield, so each must read little. */
+/** A log entry has up to 512 commands and cannot yield, so each is cheap or is paced. */
 class CommandCostTest {
   private static final int STEP_COUNT = 300;
   private static final int STEP_BYTES = 1_000;
@@ -86,27 +86,31 @@ class CommandCostTest {
     return run;
   }
 
+  /** The leader paces a reset by that cost, however well the history is compressed. */
   @Test
-  @ExpectedToFail(
-      reason = "A reset searches the history for a failed step, and is paced only by its count",
-      messagePattern = "bytes read for the long run")
-  void costOfADryRunDoesNotDependOnTheLengthOfTheHistory() {
-    assertThat(measureDryRunBytes(4_000))
-        .as("bytes read for the long run")
-        .isLessThan(2 * measureDryRunBytes(1_000));
+  void prefetchOfADryRunCostsWhatItsSearchDecodes() {
+    assertThat(measureDryRunCostBytes(4_000, false)).isGreaterThan(4_000 * 2_000);
+    assertThat(measureDryRunCostBytes(4_001, true)).isLessThan(100 * 2_000);
   }
 
-  private long measureDryRunBytes(int stepCount) {
+  private long measureDryRunCostBytes(int stepCount, boolean hasFailedStep) {
     TestRun run = partition.startRun("run-" + stepCount);
     for (int index = 0; index < stepCount; index++) {
       run.commit(createCommit(createStep("s", "y".repeat(2_000))).setPartial(true));
     }
+    if (hasFailedStep) {
+      var commit = CommitTask.newBuilder().setPartial(true);
+      commit.addEntriesBuilder().getStepBuilder().setName("s").getFailureBuilder().setType("E");
+      run.commit(commit);
+    }
     run.fail();
     partition.runBackgroundWork();
-    partition.store.readBytes = 0;
     var dryRun = ResetRun.newBuilder().setDryRun(true).setRequestToken(1);
-    assertThat(run.apply(Command.newBuilder().setReset(dryRun)).getCode())
-        .isEqualTo(ResultCode.RESULT_CODE_RESET_REFUSED);
-    return partition.store.readBytes;
+    Command command = Command.newBuilder().setRunId(run.runId()).setReset(dryRun).build();
+    ItemPrefetch prefetch =
+        partition.callPinned(
+            run.runId(), handle -> partition.engine.createCommandPrefetch(handle, command));
+    prefetch.readItems(partition.store, loadedBytes -> true);
+    return prefetch.getCostBytes();
   }
 }

@@ -156,7 +156,12 @@ final class BulkOperation {
     for (int attempt = 1; ; attempt++) {
       boolean isLast = attempt == MAX_ATTEMPT_COUNT;
       try {
+        int previousCount = remaining.size();
         remaining = attemptBatch(request, remaining, runsInDoubt, isLast);
+        if (remaining.size() < previousCount) {
+          // Nodes pace the commands for large runs, so a batch may need any number of attempts.
+          attempt = 0;
+        }
       } catch (ApiException e) {
         if (e.getExitCode() == ExitCode.OUTCOME_UNKNOWN) {
           runsInDoubt.addAll(remaining);

@@ -57,6 +57,13 @@ public final class ArchivedRun {
     return opened;
   }
 
+  /** Reads the history of {@code stored}, at the cost of an operation on all that it holds. */
+  public static void prefetchHistory(Run stored) {
+    byte[] value = stored.getItems().findArchivedHistory();
+    long itemCount = stored.mailbox.getEventCount() + stored.record.getArchive().getHistoryLength();
+    stored.getItems().addCost(itemCount, value == null ? 0 : value.length);
+  }
+
   /** Opens {@code stored} as it is after its history has expired, which needs no read. */
   public static Run openWithoutHistory(Run stored) {
     return new ArchivedRun(stored, null).run;

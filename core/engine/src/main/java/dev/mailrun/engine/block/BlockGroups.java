@@ -66,9 +66,17 @@ public final class BlockGroups {
   }
 
   public BlockGroup getGroup(long number) {
-    return number == getOpenNumber()
-        ? record.getOpenGroup()
-        : StoredMessages.parse(BlockGroup.parser(), items.get(RunItems.Kind.BLOCK_GROUP, number));
+    BlockGroup group =
+        number == getOpenNumber()
+            ? record.getOpenGroup()
+            : StoredMessages.parse(
+                BlockGroup.parser(), items.get(RunItems.Kind.BLOCK_GROUP, number));
+    // The size of a compressed block says little about the time to decode it.
+    for (int index = 0; index < group.getBlocksCount(); index++) {
+      items.addCost(
+          group.getBlocks(index).getEntryCount(), group.getBlocks(index).getContentBytes());
+    }
+    return group;
   }
 
   /**

@@ -25,6 +25,8 @@ public final class ItemPrefetch {
   private final int storedCheckpointCount;
   private final long expectedBytes;
   private Map<ItemKey, byte @Nullable []> values = Map.of();
+  private long loadedBytes;
+  private long costBytes;
 
   public ItemPrefetch(RunHandle handle, byte[] encodedRecord, Consumer<Run> operation) {
     this.handle = handle;
@@ -43,6 +45,16 @@ public final class ItemPrefetch {
     return expectedBytes;
   }
 
+  /** Returns the heap of the values that {@link #readItems} has read. */
+  public long getLoadedBytes() {
+    return loadedBytes;
+  }
+
+  /** Returns the {@link WriteBuffer#getCostBytes cost} that the operation had on the copy. */
+  public long getCostBytes() {
+    return costBytes;
+  }
+
   /**
    * Reads the items. It blocks, may run on any thread, and may be repeated.
    *
@@ -52,7 +64,8 @@ public final class ItemPrefetch {
   public void readItems(KeyValueReader store, LongPredicate tryReserve) {
     var reader = new RecordingReader(store, tryReserve);
     values = reader.getValues();
-    var items = new RunItems(handle.getKey(), new WriteBuffer(reader));
+    var buffer = new WriteBuffer(reader);
+    var items = new RunItems(handle.getKey(), buffer);
     try {
       operation.accept(
           Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits()));
@@ -68,6 +81,8 @@ public final class ItemPrefetch {
       // a later run with the same ID. The values so far are valid, and a real error recurs in the
       // operation itself.
     }
+    loadedBytes = reader.getLoadedBytes();
+    costBytes = Math.max(buffer.getCostBytes(), loadedBytes);
   }
 
   /**

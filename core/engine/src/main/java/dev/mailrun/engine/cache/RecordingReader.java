@@ -54,6 +54,10 @@ final class RecordingReader implements KeyValueReader {
     return values;
   }
 
+  long getLoadedBytes() {
+    return loadedBytes;
+  }
+
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
     var itemKey = new ItemKey(table, key);

@@ -17,6 +17,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.protocol.Task;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,8 +58,8 @@ public final class RunHandle {
   /** A task that was built from {@link #run} as it is now. */
   private @Nullable Task preparedTask;
 
-  /** The items of the run's next purge, if the leader has read them before proposing it. */
-  private @Nullable ItemPrefetch purgePrefetch;
+  /** The items that the leader has read before proposing a command, by the command's identity. */
+  private @Nullable IdentityHashMap<Command, ItemPrefetch> prefetchesByCommand;
 
   /** The same for the commit of the run's task. */
   private @Nullable ItemPrefetch commitPrefetch;
@@ -368,11 +369,17 @@ public final class RunHandle {
   }
 
   /** The caller keeps the run pinned from the creation of {@code prefetch} until it sets null. */
-  public void setPurgePrefetch(@Nullable ItemPrefetch prefetch) {
-    purgePrefetch = prefetch;
+  public void setCompletedPrefetch(Command command, @Nullable ItemPrefetch prefetch) {
+    if (prefetchesByCommand == null) {
+      prefetchesByCommand = new IdentityHashMap<>(1);
+    }
+    prefetchesByCommand.compute(command, (key, previous) -> prefetch);
+    if (prefetchesByCommand.isEmpty()) {
+      prefetchesByCommand = null;
+    }
   }
 
-  /** Like {@link #setPurgePrefetch}, for a commit. */
+  /** Like {@link #setCompletedPrefetch}, for a commit. */
   public void setCommitPrefetch(@Nullable ItemPrefetch prefetch) {
     commitPrefetch = prefetch;
   }
@@ -382,7 +389,7 @@ public final class RunHandle {
     if (command.hasCommit()) {
       return commitPrefetch;
     }
-    return command.hasPurge() ? purgePrefetch : null;
+    return prefetchesByCommand == null ? null : prefetchesByCommand.get(command);
   }
 
   boolean isDecoded() {

@@ -111,12 +111,19 @@ public sealed class RunItems permits ItemOverlay {
     buffer.write(Table.ARCHIVED_HISTORIES, runKey, value);
   }
 
+  /** Adds items that are inside of other values to {@link WriteBuffer#getCostBytes}. */
+  public void addCost(long itemCount, long sizeBytes) {
+    buffer.addCost(itemCount, sizeBytes);
+  }
+
   @Nullable ByteString readValue(Kind kind, byte[] suffix) {
     byte[] value = buffer.get(kind.table, encodeKey(kind, suffix));
+    addCost(1, value == null ? 0 : value.length);
     return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
   }
 
   void writeValue(Kind kind, byte[] suffix, byte @Nullable [] value) {
+    addCost(1, value == null ? 0 : value.length);
     buffer.write(kind.table, encodeKey(kind, suffix), value);
   }
 

@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer {
   private static final long ENTRY_OVERHEAD_BYTES = 112;
 
+  /** An item, event or history entry takes about as long to process as this many further bytes. */
+  private static final long ITEM_COST_BYTES = 1 << 10;
+
   private final KeyValueReader store;
   private Map<ItemKey, WriteBatch.Mutation> dirty = new LinkedHashMap<>();
   private Map<ItemKey, WriteBatch.Mutation> inFlight = new LinkedHashMap<>();
   private Map<ItemKey, byte @Nullable []> prefetched = Map.of();
   private long dirtyBytes;
+  private long costBytes;
 
   public WriteBuffer(KeyValueReader store) {
     this.store = store;
@@ -46,6 +50,15 @@ public final class WriteBuffer {
     var mutation = new WriteBatch.Mutation(table, key, value);
     WriteBatch.Mutation replaced = dirty.put(new ItemKey(table, key), mutation);
     dirtyBytes += estimateBytes(mutation) - (replaced == null ? 0 : estimateBytes(replaced));
+  }
+
+  /** Returns the work that has been done on items so far. It must decide no result. */
+  public long getCostBytes() {
+    return costBytes;
+  }
+
+  void addCost(long itemCount, long sizeBytes) {
+    costBytes += itemCount * ITEM_COST_BYTES + sizeBytes;
   }
 
   public long getDirtyBytes() {

@@ -29,6 +29,7 @@ public final class Leadership {
   private final PartitionContext context;
   private final RunLoader loader;
   private final RunLoader itemLoader;
+  private final QueryLoader queryLoader;
   private final Scheduler scheduler;
   private final Replica replica;
   private final PartitionEngine engine;
@@ -37,6 +38,7 @@ public final class Leadership {
   private final Proposer proposer;
   private final PartitionReader reader;
   private final OutcomeLoader outcomeLoader;
+  private final CommandPacer pacer;
   private final ArchiveExpiryService archiveExpiry = new ArchiveExpiryService(this);
   private final List<Service> services = new ArrayList<>();
   private final Map<Table, IndexDiscovery> discoveries = new EnumMap<>(Table.class);
@@ -73,6 +75,7 @@ public final class Leadership {
       PartitionContext context,
       RunLoader loader,
       RunLoader itemLoader,
+      QueryLoader queryLoader,
       Scheduler scheduler,
       Replica replica,
       PartitionEngine engine,
@@ -82,6 +85,7 @@ public final class Leadership {
     this.context = context;
     this.loader = loader;
     this.itemLoader = itemLoader;
+    this.queryLoader = queryLoader;
     this.scheduler = scheduler;
     this.replica = replica;
     this.engine = engine;
@@ -90,6 +94,16 @@ public final class Leadership {
     this.proposer = new Proposer(context, loader, replica, engine, batchTimer);
     this.reader = new PartitionReader(replica, this::isActive, () -> findRefusal() != null);
     this.outcomeLoader = new OutcomeLoader(this, itemLoader);
+    this.pacer = new CommandPacer(this);
+    addService(pacer);
+  }
+
+  public CommandPacer getPacer() {
+    return pacer;
+  }
+
+  QueryLoader getQueryLoader() {
+    return queryLoader;
   }
 
   public PartitionContext getContext() {
@@ -237,6 +251,12 @@ public final class Leadership {
       loader.afterLoads(() -> callback.accept(run));
       loader.requestLoads();
     }
+  }
+
+  /** Does the same as {@link #loadRun} for a command, which will linger before its proposal. */
+  void loadRunWithoutLinger(String runId, Consumer<RunHandle> callback) {
+    loadRun(runId, callback);
+    loader.expediteLoads();
   }
 
   /**

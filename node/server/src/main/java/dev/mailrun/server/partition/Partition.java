@@ -44,6 +44,7 @@ public final class Partition implements StateMachine.Reloadable {
   private final Replica replica;
   private final RunLoader loader;
   private final RunLoader itemLoader;
+  private final QueryLoader queryLoader;
   private final BatchTimer batchTimer;
   private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
   private PartitionEngine engine;
@@ -62,6 +63,7 @@ public final class Partition implements StateMachine.Reloadable {
       PartitionContext context,
       RunLoader loader,
       RunLoader itemLoader,
+      QueryLoader queryLoader,
       Scheduler scheduler,
       Listener listener,
       Replica replica,
@@ -72,6 +74,7 @@ public final class Partition implements StateMachine.Reloadable {
     this.replica = replica;
     this.loader = loader;
     this.itemLoader = itemLoader;
+    this.queryLoader = queryLoader;
     this.batchTimer = new BatchTimer(context.time());
     reload(metadata);
   }
@@ -246,6 +249,7 @@ public final class Partition implements StateMachine.Reloadable {
             context,
             loader,
             itemLoader,
+            queryLoader,
             scheduler,
             replica,
             engine,

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  *
  * @param prefetchExecutor runs the point reads that commands wait for
  * @param scanExecutor runs index scans, which can be slow
- * @param searchExecutor runs listings and the reads of archiving, so that no timeout or task waits
+ * @param searchExecutor runs listings and the reads of paced work, so that no timeout or task waits
  *     for them
  * @param policy the policy that leaders on this node put into the log
  */
@@ -86,19 +86,12 @@ public record PartitionContext(
                     }));
   }
 
-  /** Executes {@code read} without delaying the reads that commands wait for. */
-  void scanItems(ItemRead read, Runnable callback) {
-    readItems(scanExecutor, read, callback);
-  }
-
-  /** Executes {@code read} without delaying commands, tasks or the queries of one run. */
+  /**
+   * Executes {@code read} without delaying commands, tasks or the queries of one run. It needs no
+   * snapshot: a prefetch discards the values that a checkpoint may have changed.
+   */
   void readItemsInBackground(ItemRead read, Runnable callback) {
-    readItems(searchExecutor, read, callback);
-  }
-
-  /** It needs no snapshot: a prefetch discards the values that a checkpoint may have changed. */
-  private void readItems(Executor executor, ItemRead read, Runnable callback) {
-    executor.execute(
+    searchExecutor.execute(
         () -> {
           read.readItems(store);
           loop.execute(callback);

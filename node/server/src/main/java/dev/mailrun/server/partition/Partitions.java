@@ -33,6 +33,7 @@ public final class Partitions implements StateMachine.Factory {
   /** Reads the items of tasks and deliveries, for which no command should wait. */
   private final RunLoader itemLoader;
 
+  private final QueryLoader queryLoader;
   private final Scheduler scheduler;
   private final long cacheBytes;
   private final @Nullable Partition[] partitionsBySlot = new Partition[Slots.COUNT];
@@ -50,6 +51,7 @@ public final class Partitions implements StateMachine.Factory {
     this.context = context;
     this.loader = new RunLoader(context);
     this.itemLoader = new RunLoader(context);
+    this.queryLoader = new QueryLoader(context);
     this.scheduler = new Scheduler(context);
     NodeMetrics metrics = context.metrics();
     metrics.addGauge(
@@ -179,7 +181,8 @@ public final class Partitions implements StateMachine.Factory {
   @Override
   public StateMachine create(Replica replica, ByteString metadata) {
     var partition =
-        new Partition(context, loader, itemLoader, scheduler, new Registry(), replica, metadata);
+        new Partition(
+            context, loader, itemLoader, queryLoader, scheduler, new Registry(), replica, metadata);
     SlotRange slots = replica.getSlots();
     Arrays.fill(partitionsBySlot, slots.firstSlot(), slots.endSlot(), partition);
     partitions.add(partition);

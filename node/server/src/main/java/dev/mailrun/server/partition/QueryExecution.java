@@ -166,23 +166,12 @@ public final class QueryExecution {
   }
 
   private void loadItems(RunHandle run) {
-    ItemPrefetch prefetch =
-        canAnswer() && !mustAwaitClose(run)
-            ? leadership.getEngine().createQueryPrefetch(run, query)
-            : null;
-    if (prefetch == null) {
+    if (canAnswer() && !mustAwaitClose(run)) {
+      ItemPrefetch prefetch = leadership.getEngine().createQueryPrefetch(run, query);
+      leadership.getQueryLoader().loadItems(run, prefetch, this::canAnswer, () -> finishRead(run));
+    } else {
       finishRead(run);
-      return;
     }
-    PartitionContext context = leadership.getContext();
-    ReadBudget.Share share = context.readBudget().getShare(ReadBudget.Purpose.QUERY);
-    new ItemRead.Loader(share, context::scanItems, this::canAnswer)
-        .loadItems(
-            prefetch,
-            reservation -> {
-              finishRead(run);
-              reservation.releaseBytes();
-            });
   }
 
   private boolean mayWait(RunHandle run) {

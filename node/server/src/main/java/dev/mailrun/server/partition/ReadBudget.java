@@ -21,8 +21,10 @@ public final class ReadBudget {
   /** What the values are read for. */
   public enum Purpose {
     COMMAND(2),
-    /** The items of closed runs, from before the command that archives them until its result. */
-    ARCHIVING(1),
+    /**
+     * The items that archiving or a paced command reads, from before its proposal until its result.
+     */
+    PACED_WORK(1),
     TASK(3),
     /** The records of assigned runs that were not in memory, for a commit, an end or a reclaim. */
     ASSIGNED_RUN(1),

@@ -29,7 +29,7 @@ final class RetentionService extends DueIndexService {
     PartitionContext context = leadership.getContext();
     archivingLoader =
         new ItemRead.Loader(
-            context.readBudget().getShare(ReadBudget.Purpose.ARCHIVING),
+            context.readBudget().getShare(ReadBudget.Purpose.PACED_WORK),
             context::readItemsInBackground,
             leadership::isActive);
   }
@@ -91,11 +91,11 @@ final class RetentionService extends DueIndexService {
     archivingLoader.loadItems(
         prefetch,
         reservation -> {
-          run.setPurgePrefetch(prefetch);
+          run.setCompletedPrefetch(purge, prefetch);
           leadership.submit(
               purge,
               result -> {
-                run.setPurgePrefetch(null);
+                run.setCompletedPrefetch(purge, null);
                 reservation.releaseBytes();
                 job.complete(run, !Results.isRetryable(result));
               });

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scheduler {
   /** An item takes one token, and another for each multiple of this size. */
-  private static final int BYTES_PER_TOKEN = 16 << 10;
+  static final int BYTES_PER_TOKEN = 16 << 10;
 
   /** The virtual time that an item of weight 1 takes. */
   private static final long UNIT_ITEM_TIME = 1 << 15;
@@ -29,6 +29,8 @@ public final class Scheduler {
     /** Its second token is for the task, which starts at once unless others wait. */
     TIMEOUT(4, 2),
     DELIVERY(4, 1),
+    /** A batch of the {@link CommandPacer}. */
+    PACED_COMMAND(4, 1),
     /** Purges, and retries of parked runs. */
     MAINTENANCE(1, 1);
 

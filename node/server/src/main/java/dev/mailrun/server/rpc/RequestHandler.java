@@ -21,6 +21,7 @@ import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.access.Confinement;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.dispatch.WorkerSession;
+import dev.mailrun.server.partition.CommandPacer;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.Partition;
@@ -230,11 +231,13 @@ public final class RequestHandler {
       clientArrivals.recordCommand(arrivalNanos);
     }
     String stoppedRunId = handler.stopsTask() ? command.getRunId() : null;
-    leadership.submit(
-        command,
+    boolean isPaced = CommandPacer.isPaced(command);
+    Consumer<CommandResult> onResult =
         result -> {
           long latencyNanos = context.loop().getNanoTime() - arrivalNanos;
-          admission.releaseCommand(account, sizeBytes);
+          if (!isPaced) {
+            admission.releaseCommand(account, sizeBytes);
+          }
           if (isDelivery) {
             partitions.getDeliveryGate().releaseDelivery();
           } else {
@@ -245,7 +248,14 @@ public final class RequestHandler {
           }
           recordSend(kind, result, latencyNanos);
           callback.accept(result);
-        });
+        };
+    if (isPaced) {
+      leadership
+          .getPacer()
+          .submitCommand(command, () -> admission.releaseCommand(account, sizeBytes), onResult);
+    } else {
+      leadership.submit(command, onResult);
+    }
     return null;
   }
 

@@ -1,0 +1,153 @@
+package dev.mailrun.server.partition;
+
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests whose cost depends on the size of their runs, in batches of a bounded cost. Only its
+ * prefetch reveals the cost of a request, so a thread executes prefetches until the batch is full.
+ * The loop then has as much to do as that thread had. Runs are served round-robin, so the requests
+ * for one large run delay no other run.
+ */
+final class BatchedReads<R extends BatchedReads.Request> {
+  /** The loop needs 2 to 10 ms for this cost. A batch ends with the request that reaches it. */
+  static final long MAX_BATCH_COST_BYTES = 4 << 20;
+
+  /** A command or query, whose run is pinned and loaded. */
+  interface Request {
+    RunHandle run();
+
+    /** Returns null if the request reads only its run's record. */
+    @Nullable ItemPrefetch prefetch();
+
+    /** Returns false if the request will end without its items. */
+    default boolean needsItems() {
+      return true;
+    }
+  }
+
+  /** Requests with their items in memory. The receiver must release {@code reservation}. */
+  record Batch<R>(List<R> requests, long costBytes, ReadBudget.Reservation reservation) {}
+
+  /** A request as the reading thread sees it, which must not use the handle of a run. */
+  private record Read(@Nullable ItemPrefetch prefetch, long recordCostBytes) {}
+
+  private final PartitionContext context;
+  private final ReadBudget.Share share;
+  private final Executor executor;
+  private final long maxCostBytes;
+  private final SequencedMap<RunHandle, ArrayDeque<R>> requestsByRun = new LinkedHashMap<>();
+  private int requestCount;
+
+  BatchedReads(PartitionContext context, ReadBudget.Purpose purpose, Executor executor) {
+    this.context = context;
+    this.share = context.readBudget().getShare(purpose);
+    this.executor = executor;
+    this.maxCostBytes = Math.min(MAX_BATCH_COST_BYTES, share.getCapacityBytes());
+  }
+
+  /** Returns whether a request costs as little as a send, so that it needs no batch. */
+  static boolean isCheap(RunHandle run, @Nullable ItemPrefetch prefetch) {
+    return prefetch == null && run.getEncodedSize() < Scheduler.BYTES_PER_TOKEN;
+  }
+
+  int getRequestCount() {
+    return requestCount;
+  }
+
+  void addRequest(R request) {
+    requestsByRun.computeIfAbsent(request.run(), _ -> new ArrayDeque<>()).add(request);
+    requestCount++;
+  }
+
+  /** Removes and returns the queued requests that satisfy {@code predicate}. */
+  List<R> removeRequests(Predicate<R> predicate) {
+    List<R> removed = new ArrayList<>();
+    for (ArrayDeque<R> requests : requestsByRun.values()) {
+      // The predicate may read a clock, so each request is tested once.
+      requests.removeIf(request -> predicate.test(request) && removed.add(request));
+    }
+    requestsByRun.values().removeIf(ArrayDeque::isEmpty);
+    requestCount -= removed.size();
+    return removed;
+  }
+
+  /** Calls {@code callback} later with the next batch, which is empty if the queue was. */
+  void readBatch(Consumer<Batch<R>> callback) {
+    share.reserveBytes(maxCostBytes, reservation -> startReads(reservation, callback));
+  }
+
+  private void startReads(ReadBudget.Reservation reservation, Consumer<Batch<R>> callback) {
+    List<R> candidates = new ArrayList<>();
+    List<Read> reads = new ArrayList<>();
+    for (long costBytes = 0; requestCount > 0 && costBytes < maxCostBytes; ) {
+      R request = takeRequest();
+      long recordCostBytes = (long) Scheduler.BYTES_PER_TOKEN + request.run().getEncodedSize();
+      candidates.add(request);
+      reads.add(new Read(request.needsItems() ? request.prefetch() : null, recordCostBytes));
+      costBytes += recordCostBytes;
+    }
+    executor.execute(
+        () -> {
+          Batch<R> batch = executeReads(candidates, reads, reservation);
+          context.loop().execute(() -> finishReads(candidates, batch, callback));
+        });
+  }
+
+  /** It needs no snapshot: a prefetch discards the values that a checkpoint may have changed. */
+  private Batch<R> executeReads(
+      List<R> candidates, List<Read> reads, ReadBudget.Reservation reservation) {
+    int count = 0;
+    long costBytes = 0;
+    for (; count < reads.size() && costBytes < maxCostBytes; count++) {
+      Read read = reads.get(count);
+      costBytes += read.recordCostBytes();
+      if (read.prefetch() != null) {
+        read.prefetch().readItems(context.store(), _ -> true);
+        costBytes += read.prefetch().getCostBytes();
+      }
+    }
+    return new Batch<>(candidates.subList(0, count), costBytes, reservation);
+  }
+
+  private void finishReads(List<R> candidates, Batch<R> batch, Consumer<Batch<R>> callback) {
+    long loadedBytes = 0;
+    for (R request : batch.requests()) {
+      ItemPrefetch prefetch = request.prefetch();
+      loadedBytes += prefetch == null ? 0 : prefetch.getLoadedBytes();
+    }
+    batch.reservation().resizeTo(loadedBytes);
+    candidates
+        .subList(batch.requests().size(), candidates.size())
+        .reversed()
+        .forEach(this::requeue);
+    callback.accept(batch);
+  }
+
+  private R takeRequest() {
+    Map.Entry<RunHandle, ArrayDeque<R>> first = requestsByRun.pollFirstEntry();
+    R request = first.getValue().removeFirst();
+    if (!first.getValue().isEmpty()) {
+      requestsByRun.putLast(first.getKey(), first.getValue());
+    }
+    requestCount--;
+    return request;
+  }
+
+  private void requeue(R request) {
+    ArrayDeque<R> requests = requestsByRun.computeIfAbsent(request.run(), _ -> new ArrayDeque<>());
+    requestsByRun.putFirst(request.run(), requests);
+    requests.addFirst(request);
+    requestCount++;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.mailrun.server.partition;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.mailrun.engine.CommandHandlers;
+import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.command.CommandHandler;
+import dev.mailrun.engine.store.Table;
+import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.Results;
+import dev.mailrun.transport.DeadlineTimer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the commands that can read much of a run, such as resets and erasures, before their
+ * proposal. Once a command is in the log, every later one waits for it. So a partition has one
+ * {@linkplain BatchedReads batch} of them in flight, and the scheduler charges that for its cost.
+ */
+public final class CommandPacer implements Leadership.Service {
+  /**
+   * A client assumes that an attempt is applied soon after its arrival, or never. So a command is
+   * refused if its read has not begun after this long, or has not ended after twice as long.
+   */
+  private static final long MAX_QUEUED_NANOS = SECONDS.toNanos(1);
+
+  /** The client repeats the command. After OVERLOADED, it would also refuse sends. */
+  private static final CommandResult QUEUE_IS_LONG =
+      Results.create(
+          ResultCode.RESULT_CODE_UNAVAILABLE,
+          "The partition is busy with other commands for large runs");
+
+  private record HeldCommand(
+      RunHandle run,
+      @Nullable ItemPrefetch prefetch,
+      Command command,
+      Consumer<CommandResult> callback,
+      long arrivalNanos)
+      implements BatchedReads.Request {
+    void complete(CommandResult result) {
+      run.setCompletedPrefetch(command, null);
+      run.unpin();
+      callback.accept(result);
+    }
+  }
+
+  private final Leadership leadership;
+  private final PartitionContext context;
+  private final BatchedReads<HeldCommand> queue;
+  private final Scheduler.Flow flow =
+      new Scheduler.Flow(Scheduler.WorkClass.PACED_COMMAND, this::startBatch);
+  private final DeadlineTimer expiryTimer;
+
+  /** The commands of the batch in flight that have no result, and 1 for its reads. */
+  private int pendingCount;
+
+  CommandPacer(Leadership leadership) {
+    this.leadership = leadership;
+    context = leadership.getContext();
+    queue = new BatchedReads<>(context, ReadBudget.Purpose.PACED_WORK, context.searchExecutor());
+    expiryTimer = new DeadlineTimer(context.loop(), this::refuseExpired);
+  }
+
+  /** Returns true for the commands of operators and of parents, which keep no order. */
+  public static boolean isPaced(Command command) {
+    CommandHandler handler = CommandHandlers.getHandler(command);
+    return handler.stopsTask() || handler.findOperatorAction(command) != null;
+  }
+
+  /**
+   * Proposes a valid command that {@link #isPaced}.
+   *
+   * @param releaseAdmission runs once, not after {@code callback}. A held command needs no
+   *     admission, and would take that of a send for as long as it waits
+   */
+  public void submitCommand(
+      Command command, Runnable releaseAdmission, Consumer<CommandResult> callback) {
+    long arrivalNanos = context.loop().getNanoTime();
+    leadership.loadRunWithoutLinger(
+        command.getRunId(),
+        run -> {
+          ItemPrefetch prefetch =
+              leadership.isActive()
+                  ? leadership.getEngine().createCommandPrefetch(run, command)
+                  : null;
+          if (leadership.isActive() && !BatchedReads.isCheap(run, prefetch)) {
+            releaseAdmission.run();
+            holdCommand(new HeldCommand(run, prefetch, command, callback, arrivalNanos));
+          } else {
+            leadership.submit(
+                command,
+                result -> {
+                  releaseAdmission.run();
+                  callback.accept(result);
+                });
+            run.unpin();
+          }
+        });
+  }
+
+  private void holdCommand(HeldCommand held) {
+    if (queue.getRequestCount() >= context.limits().queueCapacity()) {
+      held.complete(QUEUE_IS_LONG);
+      return;
+    }
+    queue.addRequest(held);
+    scheduleExpiry();
+    context.turns().requestTurn();
+  }
+
+  @Override
+  public void onDue(Table index, RunHandle run, long expiredDeadline) {}
+
+  @Override
+  public void poll() {
+    if (canStartBatch()) {
+      leadership.getScheduler().offerFlow(flow);
+    }
+  }
+
+  @Override
+  public void onEnd() {
+    expiryTimer.cancel();
+    refuseCommands(_ -> true, NodeResults.NOT_LEADER);
+  }
+
+  private boolean canStartBatch() {
+    return pendingCount == 0 && queue.getRequestCount() > 0;
+  }
+
+  private boolean startBatch() {
+    if (!canStartBatch()) {
+      return false;
+    }
+    pendingCount = 1;
+    queue.readBatch(this::proposeBatch);
+    return true;
+  }
+
+  private void proposeBatch(BatchedReads.Batch<HeldCommand> batch) {
+    leadership
+        .getScheduler()
+        .chargeItems(flow, (int) (batch.costBytes() / Scheduler.BYTES_PER_TOKEN));
+    pendingCount += batch.requests().size();
+    for (HeldCommand held : batch.requests()) {
+      Consumer<CommandResult> onResult =
+          result -> {
+            held.complete(result);
+            completePart(batch);
+          };
+      if (getHeldNanos(held) > 2 * MAX_QUEUED_NANOS) {
+        onResult.accept(QUEUE_IS_LONG);
+      } else {
+        held.run().setCompletedPrefetch(held.command(), held.prefetch());
+        leadership.submit(held.command(), onResult);
+      }
+    }
+    completePart(batch);
+    // The commands that did not fit into the batch are queued again.
+    if (leadership.isActive()) {
+      scheduleExpiry();
+    } else {
+      onEnd();
+    }
+  }
+
+  private void completePart(BatchedReads.Batch<HeldCommand> batch) {
+    if (--pendingCount == 0) {
+      batch.reservation().releaseBytes();
+      context.turns().requestTurn();
+    }
+  }
+
+  private void scheduleExpiry() {
+    if (queue.getRequestCount() > 0) {
+      expiryTimer.runWithin(MAX_QUEUED_NANOS / 4);
+    }
+  }
+
+  private void refuseExpired() {
+    refuseCommands(held -> getHeldNanos(held) > MAX_QUEUED_NANOS, QUEUE_IS_LONG);
+    scheduleExpiry();
+  }
+
+  private void refuseCommands(Predicate<HeldCommand> predicate, CommandResult refusal) {
+    queue.removeRequests(predicate).forEach(held -> held.complete(refusal));
+  }
+
+  private long getHeldNanos(HeldCommand held) {
+    return context.loop().getNanoTime() - held.arrivalNanos();
+  }
+}
