@@ -7,7 +7,7 @@ and it skips the new code: [20 of 20 new runs](bugs/trial-07-new-run-gets-versio
 
 ## Options
 
-Only the last was built. The others were rejected by the counterexample beside them.
+Only the last two were built. The others were rejected by the counterexample beside them.
 
 | Option | Counterexample |
 |---|---|
@@ -16,13 +16,12 @@ Only the last was built. The others were rejected by the counterexample beside t
 | Scan, and park if the call exists but was not seen | Sound, but every leader change during a rollout parks the runs at rarely reached markers |
 | Log after which entries a build has started steps | A call behind a condition on the data looks like a disabled call |
 | Commit before every step | Exact, but a third log command for each event of every workflow |
-| Scan, and commit before each step only while a declared call is unseen | Chosen |
+| Scan, and commit before each step only while a declared call is unseen | Chosen first. A tester broke it with [a call in another run](bugs/lost-task-trusts-call-of-another-run.md) |
+| Scan, and commit before each step until the run has a version of each declared change | Chosen |
 
 The scan therefore never decides a version by itself when it finds a call. It only decides who pays for exact evidence. A needless entry costs commits, and a
 missing one gives version 0 as before, so the scan errs towards listing: a computed ID, a method reference or a handler without a class or source file declares every change.
 A workflow omits only the classes that another handler refers to and it does not. Otherwise one marker would slow all workflows of a worker for good.
-
-A commit before a step also names the changes that the execution has called. Without that, a build whose runs had all recorded their markers earlier would never stop paying.
 
 The SDK compiles for Java 21, which has no class file API. It reads the constant pool, and matches the instructions before each call.
 
@@ -98,20 +97,61 @@ Rejected on the way:
 | Compare only the operations before a marker | `wait; if (getVersion(...) == 1) step` has none in the old iteration, which would then take the key of the next |
 | Replay the earlier iteration as version 0 | The marker 0 would last for the generation, and the later iteration would take the old branch |
 
-Replaying all discarded entries under the new code would decide more cases, such as a reset to before a wait. It needs a second execution of
-the handler, also in a sidecar's host, and was not built.
+These rules parked a run after any reset to before a wait, and gave a loop whose iterations took both branches no right choice.
 
-The price is parking. A run whose discarded step never recurs, as after a chosen version or with a step of its failure path, parks at each change
-without a marker until it continues as new, even under the same build. That includes the `validate` row above, which 0.4.0 completes. A run that
-takes a shorter path to a discarded marker parks too. A run whose discarded iterations took both branches has no right choice.
+### One list
 
-The rule for lost tasks still trusts a call that the partition has seen. If one build makes it only on another path and loses a task in the old
-branch, and the next build extends the call to that path, the run takes the new branch. A tester has [shown that](bugs/lost-task-trusts-call-of-another-run.md). Only a commit before every step would record the difference.
+The third design keeps the rules' claim and replaces their three structures (the hashes of operations, the hashes and counts before markers, and the
+name of the next step) by one ordered list, `UnrepeatedEntries`. The fourth rule becomes general: **while the run's history is a prefix of the
+discarded one, the discarded history decides a call as a replay would.** A marker there gives its version. Any other entry gives version 0, which stands
+only if the handler then attempts that entry. Before a later marker of the change, version 0 is not recorded, and so ends with its iteration.
+
+Equal names are not enough for "prefix", which was the mistake of 2a8533a3. After `risky = assess()` returns another result, `if (risky && getVersion(...) == 1) screen; charge`
+reaches a call that the discarded execution never passed, and version 0 leads to the discarded `charge`. So each element has a hash of its outcome, and a new time,
+random value or choice ends the prefix. A wait has its outcome only when it resolves, so the list is now updated where the history is appended, and not at the commit.
+
+Two further cases came up while writing it:
+
+- A call that new code has moved above the position replays as 0 from the kept entries, and then replaced a discarded marker of version 1. The run now parks at that marker's place.
+- A replayed call can follow a step whose result is still buffered. If the replay fails, the worker commits that step and nothing of version 0.
+
+A lost task follows the same principle, that only the run's own record proves anything. A build that declares a change records the start of each step until the run
+has a version of it. A reset can therefore ignore the lost tasks of such builds, which it could not while "covered" rested on other runs.
+
+### Histories that cannot be told apart
+
+In each row the two columns have the same entries, the same ledger, and the same calls of the new code up to the call in question. A reset parks in these cases,
+and where a bound is exceeded: 512 entries, 64 builds, or the ledger's single time of loss for each build.
+
+| What the run has | Version 0 is right | The latest is right |
+|---|---|---|
+| Discarded: `charge` failed, `notify`. Since: `charge` completed, the call | The old code was `try { charge } catch {}; notify`, and the change replaces `notify` | `notify` was in the `catch` block, and the change adds a check |
+| Discarded: `a` failed. Since: the call, whose version 0 leads to `b` | The change replaces `a`, and the fix has also put `b` before it | A bad build had put `a` before the call, and is rolled back |
+| Discarded: a time or a result, `charge`. Since: another time or result, the call | The change replaces `charge` | The first value had bypassed the call |
+| Discarded: `charge`, marker 1. Since: no `charge`, or another value, and the call | `charge` was the old branch of an earlier iteration | The fix has removed `charge`, and this is the marker's call |
+| A lost task of a build without the call. Discarded: a wait. Since: the call | The task had begun `charge` behind that wait | It had begun nothing, or a step outside the change |
+
+One rare case parks although it could be decided: the start of a step is recorded, its task is lost, the next build fails the run, and the reset discards earlier entries,
+which the run repeats. The start has no name, so nothing would check that the handler reaches the same step.
+
+Executing the new code a second time against the whole discarded history would decide the first row if one accepts that the old code had the same structure, as a replay does.
+It needs a second execution of the handler, also in a sidecar's host, and a mapping of its calls to those of the real execution. It was not built. So a forced reset that discards
+a step of the failure path still parks at the next change, where 0.4.0 guessed the latest version.
+
+A build of 0.4.0 adds one pair without any reset. It has lost a task, and has never made the call in the partition. It may lack the call and be inside the old branch, or have
+it and be before it. That parks. If it has made the call, it may still have been on a path without it. Parking there too would stop runs at every change after each leader change
+of a rolling upgrade, although their code is unchanged, and such workers cannot be made to record anything. That one case keeps the rule of 0.4.0, and is listed among the assumptions.
+
+### The promise
+
+`VERSIONS` had gained two clauses. The one about undeclared builds describes the pair above, so it is now an assumption, and the promise has its words of 0.4.0 again.
+The one about resets allowed parking whenever "the entries do not show the branch", which covered cases that a replay decides. Resets now have a promise of their own.
 
 An operator's choice has a time, and [overrides only earlier evidence](bugs/versions-04-chosen-version-executes-both-branches.md). Routing the run only to builds that
 declare the change was rejected, since a disabled call is declared as well.
 
 ## Cost
 
-While a build has a declared call that a partition has not seen, each task there that begins with a step has one more commit and round trip. That was not measured.
-Other workers pay nothing. A worker scans its class path at the start even if it has an explicit build ID. A run holds a few bytes between such a commit and its step.
+Until a run has a version of each change that its build declares, each task that begins with a step has one more commit and round trip, and one more replay
+if its history is short. Before, that ended once the partition had seen the calls. A call on a rare path now costs this for as long as it exists. It was counted
+(`ResetVersionTest`), not timed. A task also carries the declared change IDs, and a reset run up to about 8 KiB of hashes. Other workers pay nothing. A worker scans its class path at the start even if it has an explicit build ID. A run holds a few bytes between such a commit and its step.

@@ -1,12 +1,6 @@
 package dev.mailrun.protocol;
 
-import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_STEP_START;
-import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** The rules for new version markers that workers apply and leaders check. */
 public final class VersionRules {
@@ -21,9 +15,6 @@ public final class VersionRules {
 
   /** The type of the failure with which a run parks instead of guessing a version. */
   public static final String UNKNOWN_FAILURE_TYPE = "VersionUnknown";
-
-  /** Stands for discarded operations that are not identified, and so never count as repeated. */
-  public static final int UNIDENTIFIED_OPERATION_HASH = 0;
 
   /** Every checkpoint stores a declaration. A larger one becomes {@link #ALL_CHANGES}. */
   public static final int MAX_DECLARATION_BYTES = 2 << 10;
@@ -45,107 +36,63 @@ public final class VersionRules {
         : merged;
   }
 
-  /** Returns whether {@code entry} is a send, a start of children, or an attempt of a step. */
-  public static boolean isOperation(HistoryEntry entry) {
-    return entry.hasStep()
-        || entry.hasStartChild()
-        || entry.hasSendEvent()
-        || entry.getMarker().getKind() == MARKER_KIND_STEP_START;
-  }
-
-  /** Returns whether {@code entry} is the last entry of an {@linkplain #isOperation operation}. */
-  public static boolean endsOperation(HistoryEntry entry) {
-    return isOperation(entry) && !entry.hasMarker() && !entry.getStep().getWillRetry();
-  }
-
-  /** Returns the name of the step that {@code entry} attempts or announces, or an empty text. */
-  public static String getStepName(HistoryEntry entry) {
-    return entry.getMarker().getKind() == MARKER_KIND_STEP_START
-        ? entry.getMarker().getName()
-        : entry.getStep().getName();
-  }
-
-  /** Identifies the {@linkplain #isOperation operation} of {@code entry} by its names. */
-  public static int hashOperation(HistoryEntry entry) {
-    SendEventEntry send = entry.getSendEvent();
-    if (entry.hasSendEvent()) {
-      // With a key, the run ID is part of the outcome.
-      return send.getKey().isEmpty()
-          ? hashNames("send", send.getRunId(), send.getName())
-          : hashNames("key", send.getKey(), send.getName());
-    }
-    return entry.hasStartChild()
-        ? hashNames("child", entry.getStartChild().getRunId())
-        : hashNames("step", getStepName(entry));
-  }
-
-  /** Never returns {@link #UNIDENTIFIED_OPERATION_HASH}. */
-  static int hashNames(String... names) {
-    var checksum = new CRC32C();
-    checksum.update(String.join("\n", names).getBytes(UTF_8));
-    return (int) checksum.getValue() | 1;
-  }
-
-  /** Returns the constraints of a history to which {@code entry} is appended. */
+  /** Returns the constraints of a history to which {@code entry} is appended with its events. */
   public static VersionConstraints passEntry(VersionConstraints constraints, HistoryEntry entry) {
-    if (constraints.getSerializedSize() == 0) {
-      return constraints;
-    }
+    return constraints.getSerializedSize() == 0
+        ? constraints
+        : passEntry(constraints, entry, UnrepeatedEntries.listEventSequences(entry));
+  }
+
+  /** Like {@link #passEntry(VersionConstraints, HistoryEntry)}, for an entry without its events. */
+  public static VersionConstraints passEntry(
+      VersionConstraints constraints, HistoryEntry entry, List<Long> eventSequences) {
     VersionConstraints.Builder next = constraints.toBuilder();
-    MarkerEntry marker = entry.getMarker();
-    if (marker.getKind() == MARKER_KIND_VERSION) {
-      next.removeVersions(marker.getName()).removeChosenAt(marker.getName());
-      PrecedingEntries.removeChange(next, marker.getName());
-    } else if (!entry.hasMarker()) {
+    if (!entry.hasMarker()) {
       next.clearStepStarted().clearContestedChangeIds();
     }
-    if (marker.getKind() != MARKER_KIND_VERSION
-        || (marker.getValue() != 0 && !marker.getRetired())) {
-      next.clearNextStepName();
-    }
-    if (endsOperation(entry)) {
-      List<Integer> hashes = new ArrayList<>(constraints.getDiscardedOperationHashesList());
-      hashes.remove(Integer.valueOf(hashOperation(entry)));
-      for (StartChildEntry child : entry.getStartChild().getFollowingList()) {
-        hashes.remove(Integer.valueOf(hashNames("child", child.getRunId())));
-      }
-      next.clearDiscardedOperationHashes().addAllDiscardedOperationHashes(hashes);
-    }
-    PrecedingEntries.passEntry(next, entry);
+    UnrepeatedEntries.passEntry(next, entry, eventSequences);
     return next.build();
   }
 
   /**
    * Returns the version that a new marker of {@code changeId} must have, {@link #UNCONSTRAINED} or
-   * {@link #UNKNOWN}. Only the entries of the run decide it. What its builds have done in other
+   * {@link #UNKNOWN}. Only what the run has recorded decides it. What its builds have done in other
    * runs, or under other settings, does not show whether they have passed the change in this one.
    *
    * @param constraints those of a task, after all entries that precede the marker
    */
   public static int findRequiredVersion(VersionConstraints constraints, String changeId) {
-    if (constraints.containsPrecedingEntryCounts(changeId)) {
+    if (UnrepeatedEntries.hasLaterMarker(constraints, changeId)) {
       return UNKNOWN;
     }
     if (constraints.getStepStarted()
         || constraints.getContestedChangeIdsList().contains(changeId)) {
       return 0;
     }
-    boolean isKnown = constraints.getDiscardedOperationHashesCount() == 0;
-    return constraints.getVersionsOrDefault(changeId, isKnown ? UNCONSTRAINED : UNKNOWN);
+    DeclaredChanges covered = constraints.getChangesOfLostTasks();
+    boolean mayBeInOldBranch =
+        UnrepeatedEntries.hasOperation(constraints)
+            || (constraints.hasChangesOfLostTasks()
+                && !covered.getHasUnlisted()
+                && !covered.getChangeIdsList().contains(changeId));
+    return constraints.getVersionsOrDefault(changeId, mayBeInOldBranch ? UNKNOWN : UNCONSTRAINED);
   }
 
   /** Returns the message with which a run parks if the version of a change is {@link #UNKNOWN}. */
   public static String describeUnknownVersion(VersionConstraints constraints, String changeId) {
-    if (constraints.containsPrecedingEntryCounts(changeId)) {
+    int version = constraints.getVersionsOrDefault(changeId, 0);
+    if (UnrepeatedEntries.hasLaterMarker(constraints, changeId)) {
       return ("A reset has discarded version %d of change \"%s\", and the run has reached the call"
               + " without repeating the entries before that marker. Read them with 'mailrun history"
-              + " --reset N'. If none is in the old branch, run 'mailrun resume --choose-version"
-              + " %s:%d'. Otherwise either version repeats an effect, so terminate the run")
-          .formatted(
-              constraints.getVersionsOrThrow(changeId),
-              changeId,
-              changeId,
-              constraints.getVersionsOrThrow(changeId));
+              + " --reset N', and run 'mailrun resume --choose-version %s:VERSION'. Choose 0 if one"
+              + " is in the old branch, which then lasts up to the marker, and otherwise %d")
+          .formatted(version, changeId, changeId, version);
+    }
+    if (version > 0) {
+      return ("A reset has discarded version %d of change \"%s\", but an earlier call has given the"
+              + " run version 0. Deploy code without that call, or stay in the old branch with"
+              + " 'mailrun resume --choose-version %s:0'")
+          .formatted(version, changeId, changeId);
     }
     return ("A reset or resume has discarded work that may be in the old branch of change \"%s\"."
             + " Read it with 'mailrun history --reset N', and run 'mailrun resume --choose-version"

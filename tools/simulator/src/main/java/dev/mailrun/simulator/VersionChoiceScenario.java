@@ -37,6 +37,7 @@ final class VersionChoiceScenario {
   private static final String UNREACHED_RUN_ID = "unreached";
   private static final String MARKED_RUN_ID = "marked";
   private static final String PARKED_RUN_ID = "parked";
+  private static final String INVALID_RUN_ID = "invalid";
   private static final List<String> RUN_IDS = RunSendScenario.createRunIds("order-", 8);
   private static final DeclaredChanges NO_CHANGE = DeclaredChanges.getDefaultInstance();
   private static final DeclaredChanges THE_CHANGE =
@@ -47,6 +48,7 @@ final class VersionChoiceScenario {
     WITHOUT_CALL,
     WITH_CALL,
     WITH_DISABLED_CALL,
+    WITH_CALL_IN_ANOTHER_RUN,
     WITH_COMPUTED_ID,
     WITH_LATE_DECLARATION
   }
@@ -61,6 +63,7 @@ final class VersionChoiceScenario {
   private boolean failsStep;
   private boolean validatesAddress;
   private boolean packsOrder;
+  private boolean failsHandler;
 
   private VersionChoiceScenario(Simulation simulation) {
     this.simulation = simulation;
@@ -78,14 +81,16 @@ final class VersionChoiceScenario {
     scenario.resetBeforeUnreachedChange();
     scenario.resetParkedRun();
     scenario.resetBeforeMarker();
+    scenario.resetAfterLostStep();
   }
 
   private void loseTasks() {
     LostBuild lost = LostBuild.values()[random.nextInt(LostBuild.values().length)];
     boolean makesCall =
         lost == LostBuild.WITH_CALL || (lost == LostBuild.WITH_COMPUTED_ID && random.nextBoolean());
-    if (lost == LostBuild.WITH_LATE_DECLARATION) {
-      deploy("lost", NO_CHANGE, false);
+    boolean hasMadeCall = lost == LostBuild.WITH_CALL_IN_ANOTHER_RUN;
+    if (hasMadeCall || lost == LostBuild.WITH_LATE_DECLARATION) {
+      deploy("lost", hasMadeCall ? THE_CHANGE : NO_CHANGE, hasMadeCall);
       startRuns(List.of("first"));
       waitForStatus("first", RunStatus.RUN_STATUS_COMPLETED);
     }
@@ -216,6 +221,22 @@ final class VersionChoiceScenario {
     waitForBranches(MARKED_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(1));
   }
 
+  /** A worker is killed in the old branch, and the next build fails the run before the call. */
+  private void resetAfterLostStep() {
+    killsInStep = true;
+    deploy("killed", NO_CHANGE, false);
+    startRuns(List.of(INVALID_RUN_ID));
+    simulation.cluster.waitUntil(
+        "the worker is killed", () -> worker.getProcess() == null, Operator.TIMEOUT);
+    killsInStep = false;
+    failsHandler = true;
+    deploy("invalid", THE_CHANGE, true);
+    waitForStatus(INVALID_RUN_ID, RunStatus.RUN_STATUS_FAILED);
+    failsHandler = false;
+    submitReset(INVALID_RUN_ID, ResetRun.newBuilder().setPosition(0));
+    waitForBranches(INVALID_RUN_ID, RunStatus.RUN_STATUS_COMPLETED, Set.of(0));
+  }
+
   private void submitReset(String runId, ResetRun.Builder reset) {
     branchesByRunId.clear();
     reset.setRequestToken(random.nextLong() | 1);
@@ -274,6 +295,9 @@ final class VersionChoiceScenario {
   private int ship(WorkflowContext context, boolean makesCall) {
     if (killsAtStart) {
       simulation.scheduler.schedule(Duration.ZERO, worker::kill);
+    }
+    if (failsHandler) {
+      throw removeStackTrace(new TerminalException("the configuration is invalid"));
     }
     String runId = context.runId();
     try {

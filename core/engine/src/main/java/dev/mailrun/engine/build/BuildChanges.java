@@ -9,11 +9,11 @@ import java.util.stream.Stream;
 /**
  * What the record of a build proves about one change, after the build has lost a task.
  *
- * <p>A call in the code does not prove that the handler reaches it: it may be disabled, or belong
- * to another handler. So until a partition has seen the call, the build records the start of each
- * step in its run. A change is <em>covered</em> if the build has made the call or records the
- * starts. In both cases, a run without a marker and without a recorded start has not begun the old
- * branch.
+ * <p>A call in the code does not prove that the handler reaches it, and neither does a call in
+ * another run: it may be disabled, or be on another path. So until a run has a version of each
+ * declared change, the build records the start of each of its steps. The change is then
+ * <em>covered</em>: a run without a marker and without a recorded start has not begun the old
+ * branch. A build of 0.4.0 records no starts, and is trusted for the calls that it has made.
  */
 public final class BuildChanges {
   private BuildChanges() {}
@@ -33,11 +33,15 @@ public final class BuildChanges {
             .build();
   }
 
-  /** Returns the value of {@code Task.records_step_starts} for the tasks of {@code build}. */
-  public static boolean recordsStepStarts(BuildRecord build) {
+  /** Returns the value of {@code Task.declared_changes} for a build that has a declaration. */
+  public static DeclaredChanges listTaskChanges(BuildRecord build) {
     DeclaredChanges declared = build.getDeclaredChanges();
-    return declared.getHasUnlisted()
-        || !build.getChangeIdsList().containsAll(declared.getChangeIdsList());
+    // The scan of the code can miss a call.
+    return declared.getChangeIdsList().containsAll(build.getChangeIdsList())
+        ? declared
+        : VersionRules.mergeDeclarations(
+            declared,
+            DeclaredChanges.newBuilder().addAllChangeIds(build.getChangeIdsList()).build());
   }
 
   /** Returns {@code build} as it concerns the tasks from the index time {@code sinceTime} on. */
@@ -63,6 +67,13 @@ public final class BuildChanges {
                 build.getDeclaredChanges().getChangeIdsList().stream())
             .distinct()
             .toList();
+  }
+
+  /** Returns the listed changes for which all tasks of {@code build} have recorded their starts. */
+  static List<String> listDeclaredChanges(BuildRecord build) {
+    return build.getLateDeclarationAt() != 0
+        ? List.of()
+        : build.getDeclaredChanges().getChangeIdsList();
   }
 
   /** Returns whether the code of {@code build} is known to have no call for the change. */

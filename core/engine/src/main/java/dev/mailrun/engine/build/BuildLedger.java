@@ -7,6 +7,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommandBatch;
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.IndexTimeRange;
 import java.util.ArrayList;
@@ -250,12 +251,41 @@ public class BuildLedger {
                 .anyMatch(build -> build.getTaskLostAt() >= runnableSince));
   }
 
-  /** Returns whether any build may have lost a task of {@code workflow} in {@code range}. */
-  boolean mayHaveLostTask(String workflow, IndexTimeRange range) {
-    return range.getStartTime() <= unknownUntil
-        || streamRecords(workflow)
+  /**
+   * Returns whether any build may have lost a task of the runnable run {@code record}. {@link
+   * RestoredVersions} answers for the builds of a backup's cluster.
+   */
+  public boolean mayHaveLostTask(RunRecord.Builder record) {
+    long runnableSince = RunnableTime.getRunnableSince(record);
+    return hasUnknownBuilds(runnableSince)
+        || streamRecords(record.getWorkflow())
+            .anyMatch(build -> build.getTaskLostAt() >= runnableSince);
+  }
+
+  /**
+   * Returns the changes that are covered by every build that may have lost a task of {@code
+   * workflow} in {@code range}, or null if there is no such build.
+   */
+  @Nullable DeclaredChanges findChangesOfLostTasks(String workflow, IndexTimeRange range) {
+    if (range.getStartTime() <= unknownUntil) {
+      return DeclaredChanges.getDefaultInstance();
+    }
+    List<BuildRecord> lostBuilds =
+        streamRecords(workflow)
             .filter(build -> build.getActivatedAt() <= range.getEndTime())
-            .anyMatch(build -> build.getTaskLostAt() >= range.getStartTime());
+            .filter(build -> build.getTaskLostAt() >= range.getStartTime())
+            .map(build -> BuildChanges.restrictToTasksSince(build, range.getStartTime()))
+            .toList();
+    return lostBuilds.isEmpty()
+        ? null
+        : DeclaredChanges.newBuilder()
+            .addAllChangeIds(
+                intersectChangeIds(
+                    lostBuilds.stream()
+                        .filter(build -> !BuildChanges.coversAllChanges(build))
+                        .map(BuildChanges::listDeclaredChanges)))
+            .setHasUnlisted(lostBuilds.stream().allMatch(BuildChanges::coversAllChanges))
+            .build();
   }
 
   /** Returns the builds other than {@code current} that lost a task; an empty record if unknown. */

@@ -6,6 +6,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.protocol.BuildRecord;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
@@ -63,9 +64,12 @@ public record VersionChecks(
   /** Returns the constraints of the run, with the step that a discarded task may have started. */
   private VersionConstraints.Builder addLostStep() {
     VersionConstraints.Builder constraints = record.getVersionConstraints().toBuilder();
-    if (constraints.hasLostTaskRange()
-        && ledger.mayHaveLostTask(current.getWorkflow(), constraints.getLostTaskRange())) {
-      RunConstraints.addUnidentifiedOperation(constraints);
+    DeclaredChanges covered =
+        constraints.hasLostTaskRange()
+            ? ledger.findChangesOfLostTasks(current.getWorkflow(), constraints.getLostTaskRange())
+            : null;
+    if (covered != null) {
+      constraints.setChangesOfLostTasks(covered);
     }
     return constraints;
   }

@@ -17,6 +17,8 @@ import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MailboxEvent;
 import dev.mailrun.protocol.SkippedRanges;
+import dev.mailrun.protocol.VersionConstraints;
+import dev.mailrun.protocol.VersionRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,19 @@ public final class History {
     record.setHistoryBytes(record.getHistoryBytes() + recorded.getSerializedSize());
     BlockGroups.addUnsealedBytes(record, recorded.getSerializedSize());
     record.setLastOutcomeUncommitted(!eventSequences.isEmpty());
+    if (record.hasVersionConstraints()) {
+      setConstraints(
+          VersionRules.passEntry(record.getVersionConstraints(), recorded, eventSequences));
+    }
+  }
+
+  /** Sets what decides the versions after the last entry. */
+  public void setConstraints(VersionConstraints constraints) {
+    if (constraints.getSerializedSize() == 0) {
+      record.clearVersionConstraints();
+    } else {
+      record.setVersionConstraints(constraints);
+    }
   }
 
   public void openDelivery(HistoryEntry entry, long deliveryStamp) {

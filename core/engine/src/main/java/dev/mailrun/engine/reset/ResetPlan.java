@@ -61,6 +61,7 @@ final class ResetPlan {
     }
     var tail = new HistoryTail(run.history);
     ResetPlan plan = planRequest(tail, request, context);
+    plan.mayHaveLostStep = run.record.getRunnableSince() != 0;
     plan.withdrawal = Withdrawal.prepare(run, HistoryTail.MAX_ITEM_COUNT);
     if (plan.withdrawal == null) {
       throw new Refusal(

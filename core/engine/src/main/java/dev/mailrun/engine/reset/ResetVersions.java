@@ -6,18 +6,13 @@ import dev.mailrun.engine.build.RunConstraints;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.HistoryEntry;
-import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MarkerEntry;
-import dev.mailrun.protocol.PrecedingEntries;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.UnrepeatedEntries;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a run on its branches across a reset. Even a failed attempt may have had its effect, which
@@ -61,8 +56,10 @@ final class ResetVersions {
           && !marker.getRetired()
           && !marker.getName().equals(request.getChosenVersion().getName())) {
         throw new Refusal(
-            "It would discard the version of change \"%s\", whose branch may have begun; set chosenVersion, or set force to reset anyway"
-                .formatted(marker.getName()));
+            ("It would discard the version of change \"%s\", whose branch may have begun; set"
+                    + " chosenVersion (--choose-version %s:0 for code without the call), or set force"
+                    + " to reset anyway")
+                .formatted(marker.getName(), marker.getName()));
       }
     }
   }
@@ -75,81 +72,21 @@ final class ResetVersions {
     VersionConstraints.Builder constraints = run.record.getVersionConstraints().toBuilder();
     List<HistoryEntry> discarded = plan.getDiscarded();
     if (constraints.getStepStarted()
-        || (plan.mayHaveLostStep() && !discarded.stream().allMatch(HistoryEntry::hasMarker))) {
+        ? !discarded.isEmpty()
+        : plan.mayHaveLostStep() && !discarded.stream().allMatch(HistoryEntry::hasMarker)) {
       RunConstraints.discardLostTasks(constraints, run.record, context.now());
     }
-    List<HistoryEntry> executed = selectExecuted(discarded);
-    if (!executed.isEmpty()) {
+    if (discarded.stream().anyMatch(UnrepeatedEntries::isOperation)) {
       // Code without the call may have executed these entries in spite of an earlier choice.
       for (String changeId : List.copyOf(constraints.getChosenAtMap().keySet())) {
-        RunConstraints.removeVersion(constraints, changeId);
-      }
-      addOperations(constraints, executed, plan.getRetainedGroup());
-    }
-    if (!discarded.isEmpty()) {
-      constraints.setNextStepName(plan.getRetainedGroup() == null ? findFirstStep(discarded) : "");
-    }
-    PrecedingEntries.addDiscarded(constraints, discarded);
-    StepGroup retained = plan.getRetainedGroup();
-    if (retained != null) {
-      for (HistoryEntry entry : retained.createFirstRound()) {
-        PrecedingEntries.passEntry(constraints, entry);
+        UnrepeatedEntries.removeVersion(constraints, changeId);
       }
     }
-    RunConstraints.storeConstraints(run.record, constraints.build());
+    UnrepeatedEntries.addDiscarded(constraints, discarded);
+    run.history.setConstraints(constraints.build());
     if (request.hasChosenVersion()) {
       RunConstraints.chooseVersion(run.record, request.getChosenVersion(), context.now());
     }
-  }
-
-  /** Adds each operation of {@code executed} once, except the steps that keep their results. */
-  private static void addOperations(
-      VersionConstraints.Builder constraints,
-      List<HistoryEntry> executed,
-      @Nullable StepGroup retained) {
-    List<Integer> hashes = new ArrayList<>(constraints.getDiscardedOperationHashesList());
-    // The last steps of a parked run may have attempts and no outcome.
-    Set<Integer> unfinishedHashes = new LinkedHashSet<>();
-    for (HistoryEntry entry : executed) {
-      if (VersionRules.endsOperation(entry)) {
-        hashes.add(VersionRules.hashOperation(entry));
-        unfinishedHashes.remove(hashes.getLast());
-      } else if (VersionRules.isOperation(entry)) {
-        unfinishedHashes.add(VersionRules.hashOperation(entry));
-      }
-    }
-    hashes.addAll(unfinishedHashes);
-    if (retained != null) {
-      retained.createFirstRound().stream()
-          .filter(VersionRules::endsOperation)
-          .map(VersionRules::hashOperation)
-          .forEach(hashes::remove);
-    }
-    constraints
-        .clearDiscardedOperationHashes()
-        .addAllDiscardedOperationHashes(
-            hashes.size() > Limits.MAX_NAME_COUNT
-                ? List.of(VersionRules.UNIDENTIFIED_OPERATION_HASH)
-                : hashes);
-  }
-
-  /** Returns the step with which {@code discarded} begins, or an empty text. */
-  private static String findFirstStep(List<HistoryEntry> discarded) {
-    return discarded.stream()
-        .filter(entry -> entry.getMarker().getKind() != MARKER_KIND_VERSION)
-        .filter(entry -> !StepGroup.isErrorInNextStep(entry))
-        .findFirst()
-        .map(VersionRules::getStepName)
-        .orElse("");
-  }
-
-  /** Returns the entries up to the last one that may have had an effect outside the run. */
-  private static List<HistoryEntry> selectExecuted(List<HistoryEntry> discarded) {
-    int count = discarded.size();
-    while (count > 0 && !VersionRules.isOperation(discarded.get(count - 1))) {
-      count--;
-    }
-    return discarded.subList(0, count);
   }
 
   private static List<MarkerEntry> listMarkers(List<HistoryEntry> entries) {

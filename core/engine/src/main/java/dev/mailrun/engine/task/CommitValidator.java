@@ -54,7 +54,7 @@ final class CommitValidator {
     if (commit.hasPermitRequest()) {
       PermitRequests.validateRequest(commit);
     }
-    checkCount("calledChangeIds", commit.getCalledChangeIdsCount(), Limits.MAX_NAME_COUNT);
+    check(!commit.getFollowsLostTask() || commit.hasFail(), "followsLostTask needs fail");
     check(
         !commit.getStartsStep() || commit.getEndCase() == CommitTask.EndCase.END_NOT_SET,
         "No step starts after the end of the run");

@@ -80,7 +80,7 @@ public final class ResumeHandler extends RunCommandHandler {
             : "";
     // It follows the retry, which ends the choices that precede it.
     if (run.record.getParked() && command.getResume().hasChosenVersion()) {
-      RunConstraints.chooseVersion(
+      RunConstraints.resolveVersion(
           run.record, command.getResume().getChosenVersion(), context.now());
     }
     if (hasFailedTask) {

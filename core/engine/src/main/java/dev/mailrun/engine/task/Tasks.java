@@ -6,7 +6,6 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_TASK_LOST;
 import static dev.mailrun.protocol.RunStatus.RUN_STATUS_CANCELLED;
 
 import dev.mailrun.engine.block.BlockGroups;
-import dev.mailrun.engine.build.RunConstraints;
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
@@ -24,6 +23,7 @@ import dev.mailrun.engine.limit.PermitRequests;
 import dev.mailrun.engine.outbox.KeyMessages;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.parking.Parking;
+import dev.mailrun.engine.parking.RunnableTime;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.record.Scopes;
@@ -223,9 +223,11 @@ public final class Tasks {
     } else if (endsGeneration && !commit.hasFail()) {
       run.record.clearVersionConstraints();
     }
+    long keptRunnableSince =
+        commit.getFollowsLostTask() ? RunnableTime.getRunnableSince(run.record) : 0;
     endGeneration(run, commit, context);
     if (!run.hasHandlerWork() || run.getTaskGeneration() != commit.getGeneration()) {
-      run.record.clearRunnableSince().clearBackupBuilds();
+      run.record.setRunnableSince(keptRunnableSince).clearBackupBuilds();
     }
     HistoryEntry resolved =
         lastEntryResolved ? run.history.getEntry(run.history.getLength() - 1, true) : null;
@@ -321,7 +323,6 @@ public final class Tasks {
   private static boolean appendEntry(Run run, HistoryEntry entry, LogContext context) {
     Sealer.convertForEntry(run, entry.getSerializedSize(), context);
     PriorStates.recordBefore(run, entry, context);
-    RunConstraints.passEntry(run.record, entry);
     switch (entry.getKindCase()) {
       case WAIT -> {
         return Waits.openWait(run, entry.getWait(), context);

@@ -321,7 +321,8 @@ final class AssignmentTable {
           assignment.heldPermits != null && StepLimits.usesPermit(command.getCommit());
       propose(
           assignment,
-          FailureCommands.addDecodeFailureBuild(command, worker.hello),
+          FailureCommands.addDecodeFailureBuild(
+              assignment.build.addLostTask(assignment.getRun(), command), worker.hello),
           result -> {
             if (result.getCode() == ResultCode.RESULT_CODE_OK
                 && (usesPermits || !result.getTaskContinues())) {

@@ -122,7 +122,12 @@ final class BuildTracker {
     if (worker.getProtocolVersion() < VersionRules.FIRST_VERSION) {
       VersionChecks.translateConstraints(task, worker.getProtocolVersion());
     }
-    task.setRecordsStepStarts(BuildChanges.recordsStepStarts(build.record));
+    if (build.record.hasDeclaredChanges()) {
+      DeclaredChanges declared = BuildChanges.listTaskChanges(build.record);
+      if (declared.getSerializedSize() > 0) {
+        task.setDeclaredChanges(declared);
+      }
+    }
     return build;
   }
 
@@ -260,6 +265,20 @@ final class BuildTracker {
       return createVersionChecks(run).findObjection(commit);
     }
 
+    /**
+     * Marks a commit that fails the run at a position where a lost task may have started a step.
+     */
+    Command addLostTask(RunHandle run, Command command) {
+      CommitTask commit = command.getCommit();
+      return commit.hasFail()
+              && StaleChoices.hasOnlyMarkers(commit)
+              && engine.getPolicy().getStateMachineVersion() >= VersionRules.FIRST_VERSION
+              && run.exists()
+              && ledger.mayHaveLostTask(requireNonNull(run.getRun()).record)
+          ? command.toBuilder().setCommit(commit.toBuilder().setFollowsLostTask(true)).build()
+          : command;
+    }
+
     VersionChecks createVersionChecks(RunHandle run) {
       RunRecord.Builder runRecord = requireNonNull(run.getRun()).record;
       PartitionPolicy policy = engine.getPolicy();
@@ -348,14 +367,6 @@ final class BuildTracker {
             && record.getActive()
             && record.getSerializedSize() < MAX_RECORD_BYTES) {
           learnChange(run, marker);
-        }
-      }
-      for (int index = 0; index < command.getCommit().getCalledChangeIdsCount(); index++) {
-        String changeId = command.getCommit().getCalledChangeIds(index);
-        if (record.getActive()
-            && record.getDeclaredChanges().getChangeIdsList().contains(changeId)
-            && !record.getChangeIdsList().contains(changeId)) {
-          propose(record.toBuilder().addChangeIds(changeId));
         }
       }
     }

@@ -38,7 +38,7 @@ class ConfinementTest {
           ResendDeadLetter.reference_id UnreadEventPolicy.discarded_names StepEntry.name WaitEntry.names
           SendEventEntry.caller_prefix
           WaitEntry.retried_step StartChildEntry.labels SendEventEntry.name PermitRequest.step_name
-          CommitTask.called_change_ids DeclaredChanges.change_ids
+          DeclaredChanges.change_ids
           FailTask.crashed_build_id BuildRecord.build_id BuildRecord.change_ids GetReply.reference_id
           FindKeyRoutes.reference_ids ListRuns.labels ListRuns.waiting_for ListRuns.failure_type
           ListRuns.retrying_step ListRuns.needs_version_call""");

@@ -25,7 +25,6 @@ import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
-import dev.mailrun.testing.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +48,7 @@ class VersionChoiceTest {
   void buildWithoutTheCallGivesVersion0AndRecordsNoStepStarts() {
     Task task = loseTask(TestWorker.createHello("old"), null);
 
-    assertThat(task.getRecordsStepStarts()).isFalse();
+    assertThat(task.hasDeclaredChanges()).isFalse();
     assertThat(passChange()).isZero();
   }
 
@@ -58,7 +57,7 @@ class VersionChoiceTest {
     Task task = loseTask(createDeclaringHello(), null);
     harness.reelect();
 
-    assertThat(task.getRecordsStepStarts()).isTrue();
+    assertThat(task.getDeclaredChanges().getChangeIdsList()).containsExactly(CHANGE_ID);
     assertThat(passChange()).isOne();
   }
 
@@ -71,12 +70,12 @@ class VersionChoiceTest {
   }
 
   @Test
-  void reportedCallEndsTheRecordingOfStepStarts() {
-    loseTask(
-        createDeclaringHello(),
-        CommitTask.newBuilder().setStartsStep(true).addCalledChangeIds(CHANGE_ID));
+  void callThatTheScanHasMissedCountsAsDeclared() {
+    loseTask(TestWorker.createHello("old"), addMarker(CommitTask.newBuilder(), 1));
 
-    assertThat(loseTask(createDeclaringHello(), null).getRecordsStepStarts()).isFalse();
+    Task task = loseTask(TestWorker.createHello("old"), null);
+
+    assertThat(task.getDeclaredChanges().getChangeIdsList()).containsExactly(CHANGE_ID);
   }
 
   @ParameterizedTest
@@ -184,9 +183,12 @@ class VersionChoiceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resetDoesNotRelyOnAnEarlierCallOfTheBuild(boolean hasMadeCall) {
-    var stepStart = CommitTask.newBuilder().setStartsStep(true);
-    loseTask(
-        createDeclaringHello(), hasMadeCall ? stepStart.addCalledChangeIds(CHANGE_ID) : stepStart);
+    if (hasMadeCall) {
+      loseTask(
+          createDeclaringHello(),
+          addMarker(CommitTask.newBuilder(), 1).setContinueAsNew(Payload.getDefaultInstance()));
+    }
+    loseTask(createDeclaringHello(), CommitTask.newBuilder().setStartsStep(true));
     failStep(createDeclaringHello());
     harness.advanceMillis(20_000);
     harness.reelect();
@@ -263,9 +265,6 @@ class VersionChoiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/lost-task-trusts-call-of-another-run.md",
-      messagePattern = "version after the lost step.*actual:\\s+1\\s")
   void lostTaskDoesNotRelyOnACallOfAnotherRun() {
     loseTask(
         createDeclaringHello(),
@@ -274,7 +273,7 @@ class VersionChoiceTest {
 
     loseTaskInStep(createDeclaringHello());
 
-    assertThat(passChange()).as("the version after the lost step").isIn(0, PARKED);
+    assertThat(passChange()).as("the version after the lost step").isZero();
   }
 
   @Test
@@ -312,9 +311,6 @@ class VersionChoiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/reset-of-failed-run-forgets-lost-step.md",
-      messagePattern = "version after the reset.*actual:\\s+1\\s")
   void resetOfARunThatFailedBeforeTheCallKeepsTheOldBranchOfALostStep() {
     loseTask(TestWorker.createHello("old"), createWaitCommit());
     loseTask(
@@ -324,6 +320,57 @@ class VersionChoiceTest {
     reset(ResetRun.newBuilder().setPosition(0));
 
     assertThat(passChange()).as("the version after the reset").isIn(0, PARKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetToThePositionOfALostStepGivesVersion0(boolean hasRecordedStart) {
+    loseTask(
+        hasRecordedStart ? createDeclaringHello() : TestWorker.createHello("old"),
+        createWaitCommit());
+    if (hasRecordedStart) {
+      loseTaskInStep(createDeclaringHello());
+    }
+    loseTask(
+        createDeclaringHello().setBuildId("failing"),
+        CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Invalid")));
+
+    reset(ResetRun.newBuilder().setPosition(1));
+
+    assertThat(passChange()).isZero();
+  }
+
+  @Test
+  void resetIgnoresALostTaskThatWouldHaveRecordedTheStartOfAStep() {
+    loseTask(createDeclaringHello(), createWaitCommit());
+    loseTask(
+        createDeclaringHello().setBuildId("failing"),
+        CommitTask.newBuilder().setFail(Failure.newBuilder().setType("Invalid")));
+
+    reset(ResetRun.newBuilder().setPosition(0));
+
+    assertThat(passChange()).isOne();
+  }
+
+  @Test
+  void resetIgnoresALossAfterTheFailure() {
+    loseTask(
+        TestWorker.createHello("old"),
+        CommitTask.newBuilder()
+            .setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE)
+            .setFail(Failure.newBuilder().setType("Invalid")));
+    harness.submit(createStart("other"));
+    loseTask(TestWorker.createHello("old"), null);
+    harness.submit(
+        Command.newBuilder()
+            .setRunId("other")
+            .setTerminate(TerminateRun.getDefaultInstance())
+            .build());
+    harness.advanceMillis(50);
+
+    reset(ResetRun.newBuilder().setPosition(0));
+
+    assertThat(passChange()).isOne();
   }
 
   private static CommitTask.Builder createWaitCommit() {
@@ -342,7 +389,7 @@ class VersionChoiceTest {
   private void loseTaskInStep(WorkerHello.Builder hello) {
     TestWorker worker = attach(hello);
     Task task = worker.takeTasksAfter(5_000).getFirst();
-    if (task.getRecordsStepStarts()) {
+    if (task.getDeclaredChanges().getChangeIdsList().contains(CHANGE_ID)) {
       worker.commit(createCommit(task, CommitTask.newBuilder().setStartsStep(true)));
       harness.advanceMillis(50);
     }

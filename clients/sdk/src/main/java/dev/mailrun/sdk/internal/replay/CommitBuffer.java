@@ -7,6 +7,7 @@ import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.MarkerKind;
 import dev.mailrun.protocol.Payload;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.UnreadEventPolicy;
@@ -199,6 +200,17 @@ final class CommitBuffer {
       commit.setLabelChanges(labels.toProto(index - commit.getEntriesCount()));
       labels = null;
     }
+  }
+
+  /** Discards what the handler has done since its last step, which the next task does again. */
+  void discardAfterLastStep() {
+    while (!entries.isEmpty()
+        && !entries.getLast().hasStep()
+        && (entries.getLast().getMarker().getKind() != MarkerKind.MARKER_KIND_DECODE_FAILURE
+            || isRecomputable(entries.getLast()))) {
+      entries.removeLast();
+    }
+    statusValue = null;
   }
 
   /** Reports a failure. Step results are committed first, so that a retry does not repeat them. */

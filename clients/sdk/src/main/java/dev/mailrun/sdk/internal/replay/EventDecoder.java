@@ -283,7 +283,7 @@ final class EventDecoder implements ScopedState {
       return failure;
     }
     String remedy =
-        "The handler went on after this error, so every replay repeats it. After the fix, run 'mailrun reset --position %d'. "
+        "The handler went on after this error, so every replay repeats it. After the fix, run 'mailrun reset --position %d --force', which repeats the later steps. "
             .formatted(raised.position());
     return failure.toBuilder().setMessage(remedy + failure.getMessage()).build();
   }

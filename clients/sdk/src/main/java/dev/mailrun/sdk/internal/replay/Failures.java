@@ -69,12 +69,27 @@ final class Failures {
   }
 
   static Failure createDivergence(String runId, int position, String recorded, String attempted) {
+    String remedy = "discard the rest of it with 'mailrun reset --position %d'".formatted(position);
+    return createDivergence(runId, position, recorded, attempted, remedy);
+  }
+
+  /** A reset discards the marker of a branch only if it names the version that replaces it. */
+  static Failure createVersionDivergence(
+      String runId, int position, HistoryEntry marker, String attempted, int nextVersion) {
+    String remedy =
+        "leave that branch, if its steps have had no effect, with 'mailrun reset --choose-version %s:%d'"
+            .formatted(marker.getMarker().getName(), nextVersion);
+    return createDivergence(runId, position, describeCall(marker), attempted, remedy);
+  }
+
+  private static Failure createDivergence(
+      String runId, int position, String recorded, String attempted, String remedy) {
     return create(
         "Divergence",
         "run \"%s\" departs from its history at position %d: recorded %s, attempted %s"
                 .formatted(runId, position, recorded, attempted)
-            + ". Deploy code that matches the history, or discard the rest of it with 'mailrun reset --position %d'"
-                .formatted(position));
+            + ". Deploy code that matches the history, or "
+            + remedy);
   }
 
   static String describeCall(HistoryEntry entry) {

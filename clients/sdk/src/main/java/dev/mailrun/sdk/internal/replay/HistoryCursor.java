@@ -16,7 +16,10 @@ import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.ScopeRecord;
 import dev.mailrun.protocol.SkippedRanges;
+import dev.mailrun.protocol.StepEntry;
 import dev.mailrun.protocol.Task;
+import dev.mailrun.protocol.UnrepeatedEntries;
+import dev.mailrun.protocol.UnrepeatedEntry;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.sdk.internal.foreign.ForeignFailure;
@@ -67,7 +70,7 @@ final class HistoryCursor implements ScopedState {
 
   private VersionConstraints constraints;
 
-  /** The first change whose buffered version 0 stands only if the discarded step follows. */
+  /** The first change whose version 0 stands only if the next discarded entry follows. */
   private @Nullable String replayedChangeId;
 
   private boolean hasVersionDependentValue;
@@ -201,39 +204,74 @@ final class HistoryCursor implements ScopedState {
   }
 
   /**
-   * Passes a call whose version is {@link VersionRules#UNKNOWN}, or parks the run. If a discarded
-   * step followed this position, the call is replayed like any call without a marker before a
-   * recorded step: it has version 0, and the handler must then attempt that step. That version
-   * would also replace a later discarded marker of the change, so such a marker parks the run.
+   * Passes a call whose version is {@link VersionRules#UNKNOWN}, or parks the run. If the history
+   * is a prefix of the discarded one, the call is replayed like any call without a marker before a
+   * recorded entry: it has version 0, and the handler must then attempt that entry.
    */
   void replayDiscardedCall(String changeId) {
-    boolean hasLaterMarker = constraints.containsPrecedingEntryCounts(changeId);
-    if (replayedChangeId == null || hasLaterMarker) {
+    if (constraints.getReplayableCount() == 0) {
+      throw parkForUnknownVersion(replayedChangeId == null ? changeId : replayedChangeId);
+    }
+    if (replayedChangeId == null) {
       replayedChangeId = changeId;
     }
-    if (hasLaterMarker || constraints.getNextStepName().isEmpty()) {
-      parkIfReplayIsIncomplete();
+  }
+
+  /**
+   * Returns whether a call precedes a discarded marker of its change, and so has version 0 without
+   * a marker, or parks the run. Only in an iteration does that version end before the marker.
+   */
+  boolean replayCallBeforeMarker(String changeId) {
+    if (!UnrepeatedEntries.hasLaterMarker(constraints, changeId)) {
+      return false;
     }
+    if (!UnrepeatedEntries.allowsUnmarkedCalls(constraints, changeId)) {
+      if (!versions.isInIteration()) {
+        throw parkForUnknownVersion(changeId);
+      }
+      replayDiscardedCall(changeId);
+    }
+    return true;
   }
 
   /** Precedes a new attempt of the step {@code stepName}. */
   void matchDiscardedStep(String stepName) {
-    if (replayedChangeId != null && stepName.equals(constraints.getNextStepName())) {
+    if (constraints.getUnrepeatedEntriesCount() > 0 || replayedChangeId != null) {
+      matchDiscardedEntry(
+          HistoryEntry.newBuilder().setStep(StepEntry.newBuilder().setName(stepName)).build());
+    }
+  }
+
+  /** Parks the run unless its versions are those with which it may attempt a new entry. */
+  private void matchDiscardedEntry(HistoryEntry attempted) {
+    if (replayedChangeId != null && UnrepeatedEntries.isNextEntry(constraints, attempted)) {
       replayedChangeId = null;
     }
     parkIfReplayIsIncomplete();
+    for (UnrepeatedEntry entry : constraints.getUnrepeatedEntriesList()) {
+      if (!entry.hasChangeId()) {
+        break;
+      }
+      // The discarded marker was here, but a call without one has already given version 0.
+      if (versions.getVersion(entry.getChangeId()) != null) {
+        throw parkForUnknownVersion(entry.getChangeId());
+      }
+    }
   }
 
-  /** Parking drops the buffer, unless it has a step, and none follows a replayed call. */
   private void parkIfReplayIsIncomplete() {
     if (replayedChangeId != null) {
-      Failure cause =
-          Failure.newBuilder()
-              .setType(VersionRules.UNKNOWN_FAILURE_TYPE)
-              .setMessage(VersionRules.describeUnknownVersion(constraints, replayedChangeId))
-              .build();
-      throw gate.unwind(createFailure(cause, true));
+      throw parkForUnknownVersion(replayedChangeId);
     }
+  }
+
+  private Suspension parkForUnknownVersion(String changeId) {
+    Failure cause =
+        Failure.newBuilder()
+            .setType(VersionRules.UNKNOWN_FAILURE_TYPE)
+            .setMessage(VersionRules.describeUnknownVersion(constraints, changeId))
+            .build();
+    return gate.unwind(createFailure(cause, true));
   }
 
   /** Returns whether this task committed the last entries, and has started no step since. */
@@ -346,6 +384,7 @@ final class HistoryCursor implements ScopedState {
 
   /** Commits an entry that the node resolves, and returns it as recorded without passing it. */
   HistoryEntry resolve(HistoryEntry request) {
+    matchDiscardedEntry(request);
     buffer.add(request);
     boolean expectsResumption =
         gate.expectsResumption()
@@ -385,7 +424,7 @@ final class HistoryCursor implements ScopedState {
         getTask().getHasReplacedFailure()
             && historyLength == getTask().getHistoryLength()
             && !reachedStep;
-    boolean needsStartRecord = !isStepStartRecorded && getTask().getRecordsStepStarts();
+    boolean needsStartRecord = !isStepStartRecorded && recordsStepStarts();
     if (!buffer.needsCommitBeforeStep()
         && !needsKeyScheme
         && !needsCodecRecord
@@ -398,10 +437,14 @@ final class HistoryCursor implements ScopedState {
     return true;
   }
 
+  /** A step may be in the old branch of a change whose call the handler has not made. */
+  private boolean recordsStepStarts() {
+    return getTask().hasDeclaredChanges()
+        && !versions.hasVersionOfEach(getTask().getDeclaredChanges());
+  }
+
   private void addStepStart(CommitTask.Builder commit) {
-    if (getTask().getRecordsStepStarts()) {
-      commit.setStartsStep(true).addAllCalledChangeIds(versions.listCalledChangeIds());
-    }
+    commit.setStartsStep(recordsStepStarts());
   }
 
   /** Returns the task's permit, unless it has none or an earlier call has used it. */
@@ -440,10 +483,19 @@ final class HistoryCursor implements ScopedState {
    * version marker, the node first tries other builds.
    */
   Suspension diverge(HistoryEntry recorded, String attempted) {
+    return diverge(recorded, attempted, 0);
+  }
+
+  /** Like {@link #diverge(HistoryEntry, String)}, for code that has the change of a marker. */
+  Suspension diverge(HistoryEntry recorded, String attempted, int latestVersion) {
+    Failure cause =
+        MarkerRecorder.isVersionMarker(recorded) && recorded.getMarker().getValue() != 0
+            ? Failures.createVersionDivergence(runId, position, recorded, attempted, latestVersion)
+            : Failures.createDivergence(runId, position, recorded, attempted);
     return gate.unwind(
         createFailure(
             FailTask.newBuilder()
-                .setCause(Failures.createDivergence(runId, position, recorded, attempted))
+                .setCause(cause)
                 .setPark(true)
                 .setUnknownVersion(MarkerRecorder.isVersionMarker(recorded))));
   }
@@ -479,6 +531,9 @@ final class HistoryCursor implements ScopedState {
   }
 
   private Decision createFailure(FailTask.Builder failure) {
+    if (replayedChangeId != null) {
+      buffer.discardAfterLastStep();
+    }
     return new Decision(buffer.drainWithFailure(historyLength, failure), position, false);
   }
 

@@ -17,7 +17,7 @@ public record HistorySlice(
     int historyLength,
     boolean reachedStep,
     boolean isStepStartRecorded) {
-  /** Creates the slice of a task without {@code records_step_starts}. */
+  /** Creates the slice of a task without {@code declared_changes}. */
   public HistorySlice(List<HistoryEntry> entries, int historyLength, boolean reachedStep) {
     this(entries, historyLength, reachedStep, false);
   }

@@ -89,7 +89,6 @@ final class MarkerRecorder {
   int selectVersion(String changeId, int latestVersion, boolean retired) {
     HistoryEntry recorded = cursor.peek();
     SelectedVersions versions = cursor.getVersions();
-    versions.addCall(changeId);
     Integer knownVersion = versions.getVersion(changeId);
     int oldestVersion = retired ? latestVersion : 0;
     int version = oldestVersion;
@@ -98,6 +97,9 @@ final class MarkerRecorder {
       if (versions.lastsForIteration(changeId)) {
         versions.addUnmarkedCall(changeId, cursor.getPosition());
       }
+    } else if (recorded == null && !retired && cursor.replayCallBeforeMarker(changeId)) {
+      versions.addUnmarkedCall(changeId, cursor.getPosition());
+      return 0;
     } else if (recorded == null) {
       version = selectNewVersion(changeId, oldestVersion, latestVersion);
       HistoryEntry.Builder entry = createEntry(MARKER_KIND_VERSION, changeId, version).toBuilder();
@@ -117,7 +119,8 @@ final class MarkerRecorder {
       throw cursor.diverge(
           createEntry(MARKER_KIND_VERSION, changeId, version),
           (retired ? "retireVersion with version " : "getVersion with latestVersion ")
-              + latestVersion);
+              + latestVersion,
+          latestVersion);
     }
     if (knownVersion == null) {
       versions.addVersion(changeId, version);

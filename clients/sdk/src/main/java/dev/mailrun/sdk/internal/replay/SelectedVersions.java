@@ -1,12 +1,11 @@
 package dev.mailrun.sdk.internal.replay;
 
-import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ScopeRecord;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,15 +28,14 @@ final class SelectedVersions implements ScopedState {
   /** The position of the first call without a marker that no record of a scope replaces. */
   private final Map<String, Integer> unmarkedPositionsByChangeId = new HashMap<>();
 
-  private final Set<String> calledChangeIds = new TreeSet<>();
-
-  void addCall(String changeId) {
-    calledChangeIds.add(changeId);
+  /** Returns whether each of {@code changes} has its version for the rest of the generation. */
+  boolean hasVersionOfEach(DeclaredChanges changes) {
+    return !changes.getHasUnlisted()
+        && versionsByChangeId.keySet().containsAll(changes.getChangeIdsList());
   }
 
-  /** Returns as many of the changes with a call in this execution as a commit may name. */
-  List<String> listCalledChangeIds() {
-    return calledChangeIds.stream().limit(Limits.MAX_NAME_COUNT).toList();
+  boolean isInIteration() {
+    return !iterationChangeIds.isEmpty();
   }
 
   /** Sets version 0 for a change whose call at {@code position} has no marker. */

@@ -13,6 +13,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.ExpireWait;
 import dev.mailrun.protocol.HistoryEntry;
@@ -81,6 +82,11 @@ final class EngineNode implements Network, KeyValueReader {
   /** Makes each task follow a lost task of another build. */
   boolean reportsEarlierBuilds;
 
+  /** The changes that tasks name, or null. */
+  DeclaredChanges declaredChanges;
+
+  volatile boolean lastCommitStartsStep;
+
   /** Gives each task a permit, as if an earlier task had reached a step with a limit. */
   boolean attachesPermits;
 
@@ -134,6 +140,9 @@ final class EngineNode implements Network, KeyValueReader {
   }
 
   CommandResult apply(Command submitted) {
+    if (submitted.hasCommit()) {
+      lastCommitStartsStep = submitted.getCommit().getStartsStep();
+    }
     Command command = dropsKeyContexts ? removeKeyContexts(submitted) : submitted;
     CommandResult refusal = CommandHandlers.validateCommand(command);
     return refusal != null ? refusal : engine.apply(getRun(command.getRunId()), command).result();
@@ -206,6 +215,9 @@ final class EngineNode implements Network, KeyValueReader {
     TaskToken token = TaskToken.newBuilder().setCounter(++taskCounter).build();
     link.credits--;
     link.runIdsByToken.put(token, run.getRunId());
+    if (declaredChanges != null) {
+      task.setDeclaredChanges(declaredChanges);
+    }
     if (attachesPermits) {
       task.setPermit(Permit.getDefaultInstance());
     }

@@ -4,23 +4,28 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.RunStatus;
+import dev.mailrun.protocol.UnrepeatedEntries;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Loop;
+import dev.mailrun.sdk.workflow.Received;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.TerminalException;
+import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
-import dev.mailrun.testing.ExpectedToFail;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -61,10 +66,136 @@ final class ResetVersionTest {
     failRunAndDeploy(0, 1);
 
     harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
-    resumeUnknownVersion("api", 0);
 
     assertThat(attempts).containsExactly("charge-0", "charge-0");
     assertThat(harness.getResultJson()).isEqualTo("1");
+  }
+
+  @Test
+  void callBeforeADiscardedWaitIsReplayedAsVersion0() {
+    harness.run(createHandler(0));
+    harness.send(PAYMENT, "paid");
+    isOutage = false;
+    harness.deploy(
+        (context, unused) -> {
+          int version = context.getVersion("api", 1);
+          context.waitFor(PAYMENT);
+          context.step("pack", step -> {});
+          return context.step("charge-" + version, String.class, step -> charge(version));
+        });
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+
+    assertThat(attempts).containsExactly("charge-0", "charge-0");
+  }
+
+  @Test
+  void callAfterAnotherResultIsNotReplayed() {
+    harness.run(
+        (context, unused) -> {
+          boolean isRisky = context.step("assess", Boolean.class, step -> !isOutage);
+          if (isRisky && context.getVersion("api", 1) == 1) {
+            context.step("screen", step -> attempts.add("screen"));
+          }
+          return context.step("charge", String.class, step -> charge(0));
+        });
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    resumeUnknownVersion("api", 1);
+
+    assertThat(attempts).containsExactly("charge-0", "screen", "charge-0");
+  }
+
+  @Test
+  void callAfterAnotherOutcomeOfAWaitIsNotReplayed() {
+    harness.run(
+        (context, unused) -> {
+          boolean isPaid =
+              context.waitFor(PAYMENT, WaitOptions.timeout(Duration.ofHours(1)))
+                  instanceof Received;
+          if (isPaid && context.getVersion("api", 1) == 1) {
+            context.step("screen", step -> attempts.add("screen"));
+          }
+          return context.step("charge", String.class, step -> charge(0));
+        });
+    harness.advanceTime(Duration.ofHours(2));
+    isOutage = false;
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    harness.send(PAYMENT, "paid");
+    resumeUnknownVersion("api", 1);
+
+    assertThat(attempts).containsExactly("charge-0", "screen", "charge-0");
+  }
+
+  @Test
+  void failedReplayOfACallKeepsOnlyThePrecedingStep() {
+    failRunAndDeploy(0, 1);
+    harness.deploy(
+        (context, unused) -> {
+          context.waitFor(PAYMENT);
+          context.step("pack", step -> attempts.add("pack"));
+          int version = context.getVersion("api", 1);
+          if (version == 0) {
+            context.setStatusValue("old");
+            context.closeEventAt(PAYMENT, Instant.EPOCH);
+          }
+          context.step("ship-" + version, step -> attempts.add("ship-" + version));
+          return version;
+        });
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    assertThat(harness.describe().hasCustomStatus()).isFalse();
+    resumeUnknownVersion("api", 1);
+
+    assertThat(attempts).containsExactly("charge-0", "pack", "ship-1");
+  }
+
+  @Test
+  void earlierCallDoesNotReplaceADiscardedMarker() {
+    failRunAndDeploy(1, 1);
+    harness.deploy(
+        (context, unused) -> {
+          int version = context.getVersion("api", 1);
+          context.waitFor(PAYMENT);
+          context.step("pack", step -> {});
+          return context.step("charge-" + version, String.class, step -> charge(version));
+        });
+
+    harness.reset(ResetRun.newBuilder().setPosition(2).setForce(true));
+    assertThat(attempts).containsExactly("charge-1");
+    resumeUnknownVersion("api", 0);
+
+    assertThat(attempts).containsExactly("charge-1", "charge-0");
+  }
+
+  @Test
+  void startOfEachStepIsRecordedUntilTheRunHasAVersionOfEachDeclaredChange() {
+    List<Boolean> startRecords = new CopyOnWriteArrayList<>();
+    var engineNode = new AtomicReference<EngineNode>();
+    harness.update(
+        node -> {
+          node.declaredChanges = DeclaredChanges.newBuilder().addChangeIds("api").build();
+          engineNode.set(node);
+        });
+    harness.run(
+        (context, unused) -> {
+          for (int index = 0; index < 4; index++) {
+            context.waitFor(PAYMENT);
+            if (index == 2) {
+              var unusedVersion = context.getVersion("api", 1);
+            }
+            context.step("ship", step -> startRecords.add(engineNode.get().lastCommitStartsStep));
+          }
+          return 0;
+        });
+
+    for (int index = 0; index < 4; index++) {
+      harness.send(PAYMENT, "paid");
+    }
+
+    assertThat(startRecords).containsExactly(true, true, false, false);
   }
 
   @Test
@@ -91,7 +222,8 @@ final class ResetVersionTest {
   void runThatHasParkedOnThePreviousBuildIsResetWithAChosenVersion() {
     failRunAndDeploy(1, 0);
     harness.reset(ResetRun.newBuilder());
-    assertThat(harness.describe().getFailure().getMessage()).contains("mailrun reset --position 2");
+    assertThat(harness.describe().getFailure().getMessage())
+        .endsWith("'mailrun reset --choose-version api:0'");
 
     assertThat(harness.reset(chooseVersion(0).setDryRun(true)).getCode()).isEqualTo(RESULT_CODE_OK);
     assertThat(harness.describe().getStatus()).isEqualTo(RunStatus.RUN_STATUS_PARKED);
@@ -99,6 +231,18 @@ final class ResetVersionTest {
 
     assertThat(attempts).containsExactly("charge-1", "charge-0");
     assertThat(harness.getResultJson()).isEqualTo("0");
+  }
+
+  @Test
+  void runThatHasParkedOnAnEarlierVersionNamesThatVersion() {
+    failRunAndDeploy(2, 1);
+    harness.reset(ResetRun.newBuilder());
+    assertThat(harness.describe().getFailure().getMessage())
+        .endsWith("'mailrun reset --choose-version api:1'");
+
+    harness.reset(chooseVersion(1));
+
+    assertThat(attempts).containsExactly("charge-2", "charge-1");
   }
 
   @Test
@@ -363,7 +507,7 @@ final class ResetVersionTest {
     harness.send(PAYMENT, "paid");
 
     assertThat(harness.reset(ResetRun.newBuilder().setPosition(1)).getMessage())
-        .contains("the version of change \"api\"");
+        .contains("the version of change \"api\"", "--choose-version api:0");
   }
 
   @Test
@@ -414,32 +558,16 @@ final class ResetVersionTest {
     assertThat(harness.getResultJson()).isEqualTo("1");
   }
 
-  @Test
-  void markerOfALaterIterationDoesNotApplyToAnEarlierOne() {
-    failSecondIteration(true);
-
-    harness.reset(ResetRun.newBuilder().setPosition(1).setForce(true));
-
-    assertThat(attempts).containsExactly("charge-0", "charge-1");
-    assertThat(harness.describe().getFailure().getMessage())
-        .contains("has discarded version 1 of change \"api\"");
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  @ExpectedToFail(
-      reason = "journal/bugs/reset-cannot-repeat-both-branches.md",
-      messagePattern = "steps after the reset.*\\[\"charge-(\\d)\", \"charge-\\1\"]")
-  void resetBeforeTheFirstMarkerOfALoopRepeatsTheBranchOfEachIteration(int chosenVersion) {
+  void resetBeforeTheFirstMarkerOfALoopRepeatsTheBranchOfEachIteration(int position) {
     failSecondIteration(true);
     attempts.clear();
 
-    harness.reset(ResetRun.newBuilder().setPosition(1).setForce(true));
-    if (harness.describe().getStatus() == RunStatus.RUN_STATUS_PARKED) {
-      resumeUnknownVersion("api", chosenVersion);
-    }
+    harness.reset(ResetRun.newBuilder().setPosition(position).setForce(true));
 
-    assertThat(attempts).as("the steps after the reset").containsExactly("charge-0", "charge-1");
+    assertThat(attempts).containsExactly("charge-0", "charge-1");
+    assertThat(harness.getResultJson()).isEqualTo("2");
   }
 
   @Test
@@ -448,8 +576,25 @@ final class ResetVersionTest {
 
     harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
 
-    assertThat(attempts).containsExactly("charge-1");
-    assertThat(harness.describe().getFailure().getType()).isEqualTo("VersionUnknown");
+    assertThat(attempts).containsExactly("charge-1", "charge-1");
+    assertThat(harness.getResultJson()).isEqualTo("2");
+  }
+
+  @Test
+  void chosenVersion0OfAnEarlierIterationEndsAtTheDiscardedMarker() {
+    failSecondIteration(true);
+    attempts.clear();
+    harness.deploy(
+        (context, unused) -> {
+          var unusedTime = context.currentTime();
+          return createLoopHandler(1, true).run(context, 0);
+        });
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    assertThat(attempts).isEmpty();
+    resumeUnknownVersion("api", 0);
+
+    assertThat(attempts).containsExactly("charge-0", "charge-1");
   }
 
   @Test
@@ -470,15 +615,15 @@ final class ResetVersionTest {
 
     harness.reset(ResetRun.newBuilder().setPosition(0));
 
-    assertThat(attempts).containsExactly("charge-1");
-    assertThat(harness.describe().getFailure().getType()).isEqualTo("VersionUnknown");
+    assertThat(attempts).containsExactly("charge-1", "charge-1");
+    assertThat(harness.getResultJson()).isEqualTo("2");
   }
 
   @Test
   void markerAfterMoreEntriesThanTheLimitNeedsAChosenVersion() {
     harness.run(
         (context, unused) -> {
-          for (int index = 0; index <= Limits.MAX_NAME_COUNT; index++) {
+          for (int index = 0; index <= UnrepeatedEntries.MAX_COUNT; index++) {
             context.step("pack", step -> {});
           }
           int version = context.getVersion("api", 1);

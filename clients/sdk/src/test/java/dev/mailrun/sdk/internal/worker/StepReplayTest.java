@@ -339,7 +339,8 @@ final class StepReplayTest {
     for (int count = 0; count < 5; count++) {
       harness.advanceTime(Duration.ofSeconds(2));
     }
-    assertThat(harness.describe().getFailure().getMessage()).contains("mailrun reset --position 1");
+    assertThat(harness.describe().getFailure().getMessage())
+        .contains("mailrun reset --position 1 --force");
     harness.deploy(createUnlockingHandler(Double.class));
 
     harness.reset(ResetRun.newBuilder().setPosition(1).setForce(true));
