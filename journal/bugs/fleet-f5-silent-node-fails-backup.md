@@ -28,7 +28,7 @@ Connections stay for two minutes and are opened eight at a time. Requests are re
 
 ## Test
 
-The scenario `backed-up-lost-exporter`, `NodePollerTest` and `TrimPositionsTest`. [The runs on many machines](../fleet-0.5.0.md) have the real figures.
+The scenario `backed-up-lost-exporter`, which fails 12 of 12 seeds without the fix. Its first version killed nothing, because it had ended all faults before. Also `NodePollerTest` and `TrimPositionsTest`. [The runs on many machines](../fleet-0.5.0.md) have the real figures.
 
 ## Cost
 

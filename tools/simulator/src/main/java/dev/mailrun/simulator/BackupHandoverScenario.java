@@ -16,6 +16,7 @@ import dev.mailrun.simulator.cluster.SimulatedNode;
 import dev.mailrun.simulator.fault.FaultKind;
 import dev.mailrun.simulator.history.Violation;
 import dev.mailrun.simulator.runtime.Latency;
+import dev.mailrun.simulator.workload.Auditor;
 import dev.mailrun.simulator.workload.Workloads;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -127,7 +128,7 @@ final class BackupHandoverScenario {
     var scenario = new BackupHandoverScenario(simulation);
     scenario.planWorkloads();
     simulation.scheduler.runFor(HANDOVER_PERIOD);
-    simulation.heal();
+    new Auditor(simulation.cluster, simulation.history).waitUntilRunsClose();
     scenario.enableBackups(RENEWING_SETTINGS);
     scenario.store.addWriteListener(scenario::killExporter);
     simulation.cluster.waitUntil(
