@@ -2,16 +2,18 @@ package dev.mailrun.cluster.formation;
 
 import com.google.protobuf.TextFormat;
 import dev.mailrun.cluster.peer.SeedClient;
+import dev.mailrun.cluster.peer.SeedConnection;
 import dev.mailrun.cluster.wire.Admission;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.EventLoop;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +24,7 @@ public final class Joiner {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Limits all waiting nodes together to about 500 connections per second. */
+  /** Limits all waiting nodes together to about 500 requests per second. */
   private static final long POLL_INTERVAL_NANOS_PER_APPLICANT = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long MEMBER_CONTACT_TTL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -38,7 +40,7 @@ public final class Joiner {
   private final NodeInfo self;
   private final List<String> seedAddresses;
   private final Runnable onAdmitted;
-  private final List<String> addressesInFlight = new ArrayList<>();
+  private final Map<String, SeedConnection> connectionsByAddress = new TreeMap<>();
   private final Set<String> unansweredSeeds;
   private @Nullable String memberAddress;
   private long memberContactNanos;
@@ -73,6 +75,7 @@ public final class Joiner {
 
   public void stop() {
     stopped = true;
+    List.copyOf(connectionsByAddress.values()).forEach(SeedConnection::close);
   }
 
   Applicant getApplicant() {
@@ -102,7 +105,7 @@ public final class Joiner {
     if (stopped) {
       return false;
     }
-    stopped = true;
+    stop();
     store.saveAdmission(
         admission,
         () -> {
@@ -126,15 +129,14 @@ public final class Joiner {
   }
 
   private void sendApplication(String address) {
-    if (addressesInFlight.contains(address)) {
+    connectionsByAddress.values().removeIf(SeedConnection::isClosed);
+    SeedConnection connection = connectionsByAddress.computeIfAbsent(address, seedClient::connect);
+    if (connection.isBusy()) {
       return;
     }
-    addressesInFlight.add(address);
-    seedClient.send(
-        address,
+    connection.send(
         SeedRequest.newBuilder().setApply(getApplicant()).build(),
         response -> {
-          addressesInFlight.remove(address);
           if (response != null) {
             handleResponse(address, response);
           }

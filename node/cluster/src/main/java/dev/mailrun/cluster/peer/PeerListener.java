@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class PeerListener {
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** A waiting node asks each of its seeds in turn, every 3 s at the slowest. */
+  private static final long NEXT_REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   /** Serves the nodes that are not members yet. */
   public interface SeedHandler {
     void onSeedRequest(SeedRequest request, Consumer<SeedResponse> onResponse);
@@ -118,12 +121,19 @@ public final class PeerListener {
                 "it supports only peer protocol version " + Handshakes.PROTOCOL_VERSION));
       } else if (handshake.hasSeedRequest()) {
         handleSeedRequest(
-            handshake.getSeedRequest(),
-            response ->
-                connection.send(Handshakes.newHandshake().setSeedResponse(response).build()));
+            handshake.getSeedRequest(), response -> answerSeedRequest(connection, response));
       } else {
         handleHello(connection, handshake);
       }
+    }
+
+    private void answerSeedRequest(Connection connection, SeedResponse response) {
+      // A peer that does not read its answers must not make them accumulate.
+      handshakeReceived = !connection.isWritable();
+      cancelTimeout();
+      timeout = loop.schedule(NEXT_REQUEST_TIMEOUT_NANOS, connection::close);
+      SeedResponse.Builder answer = response.toBuilder().setAcceptsMoreRequests(!handshakeReceived);
+      connection.send(Handshakes.newHandshake().setSeedResponse(answer).build());
     }
 
     private void handleHello(Connection connection, Handshake handshake) {

@@ -51,6 +51,18 @@ class FormationTest {
   }
 
   @Test
+  void waitingNodeConnectsToEachSeedOnce() {
+    var cluster = new MemberCluster(1, 40, 1);
+
+    cluster.runSeconds(90);
+
+    assertThat(cluster.nodes)
+        .allSatisfy(
+            node ->
+                assertThat(node.process.getConnectCount()).isEqualTo(node.seedAddresses.size()));
+  }
+
+  @Test
   void refusesAnInitThatCannotSucceedAndFormsNothing() {
     var cluster = new MemberCluster(1, 3, 1);
     cluster.runSeconds(2);

@@ -32,6 +32,7 @@ public final class SimulatedProcess implements EventLoop, Network {
   private final Scheduler scheduler;
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private long connectCount;
   private boolean alive = true;
   private boolean paused;
   private boolean hasJobThreads;
@@ -190,8 +191,13 @@ public final class SimulatedProcess implements EventLoop, Network {
     }
   }
 
+  public long getConnectCount() {
+    return connectCount;
+  }
+
   @Override
   public Connection connect(String address, ConnectionHandler handler) {
+    connectCount++;
     return SimulatedConnection.connect(this, machine.resolveAddress(address), handler);
   }
 
