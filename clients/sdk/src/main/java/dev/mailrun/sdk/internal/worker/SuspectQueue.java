@@ -1,5 +1,6 @@
 package dev.mailrun.sdk.internal.worker;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Task;
@@ -22,12 +23,21 @@ import org.jspecify.annotations.Nullable;
  * that causes the losses therefore always has the highest count, and that starts first. The
  * interval between starts quadruples with the count, so at each loss fewer others have started,
  * until the run executes alone. Only then does a loss count as a failed task.
+ *
+ * <p>Once the worker has outlived the time in which such a run would have ended it, the interval
+ * shrinks with each start. So the last of n suspects waits for about ln n intervals instead of n.
  */
 final class SuspectQueue {
   /** The interval at a count of 2 is 0.5 ms. It is 2 ms at 3, and 32 s from 10 on. */
   private static final long BASE_INTERVAL_NANOS = 31_250;
 
   private static final int MAX_LOSS_COUNT = 10;
+
+  /**
+   * The suspects that started after a harmful run, within its survival time, now precede it at four
+   * times the interval. So it ends this worker within five times its survival time.
+   */
+  private static final int SURVIVAL_FACTOR = 5;
 
   /** The suspects of all nodes arrive within about this time, and are then started in order. */
   private static final long COLLECTION_NANOS = MILLISECONDS.toNanos(50);
@@ -61,6 +71,12 @@ final class SuspectQueue {
   private long collectionEndNanos;
   private long lastStartNanos;
 
+  /** A suspect that causes the losses ends this worker before this time. */
+  private long expectedLossNanos = Long.MIN_VALUE;
+
+  /** The starts after {@link #expectedLossNanos}, beside other suspects. */
+  private int lateStartCount;
+
   /** Returns whether {@code task} must pass this queue before its handler starts. */
   boolean isUnstartedSuspect(ActiveTask task) {
     return task.getTask().getWorkerLossCount() > 0
@@ -77,6 +93,8 @@ final class SuspectQueue {
     if (waiting.isEmpty() && started.isEmpty()) {
       collectionEndNanos = nowNanos + COLLECTION_NANOS;
     }
+    long survivalNanos = MICROSECONDS.toNanos(task.getTask().getWorkerSurvivalMicros());
+    expectedLossNanos = Math.max(expectedLossNanos, nowNanos + SURVIVAL_FACTOR * survivalNanos);
     waiting.add(task);
     if (task.getTask().getWorkerLossCount() <= MAX_OVERTAKING_LOSS_COUNT) {
       overtakingTimes.put(task, nowNanos + MAX_WAIT_NANOS);
@@ -101,7 +119,8 @@ final class SuspectQueue {
     return started.isEmpty()
         ? collectionEndNanos
         : lastStartNanos
-            + Math.max(getIntervalNanos(started.getLast()), getIntervalNanos(waiting.element()));
+            + Math.max(getIntervalNanos(started.getLast()), getIntervalNanos(waiting.element()))
+                / (1 + lateStartCount);
   }
 
   /** Reports that the handler of {@code task} is about to start. */
@@ -116,6 +135,7 @@ final class SuspectQueue {
     }
     lastStartNanos =
         nowNanos - (started.isEmpty() ? 0 : Math.min(latenessNanos, TIMER_SLACK_NANOS));
+    lateStartCount = started.isEmpty() || nowNanos <= expectedLossNanos ? 0 : lateStartCount + 1;
     if (started.size() == 1) {
       report(started.getFirst(), false);
     }
