@@ -56,3 +56,22 @@ Single runs at a machine load of about 100 to 150; no step repeated in any:
 | One core, 12 s, 15 ms | 58 s | 133 | 22.6 s | 0 |
 
 The cause of the one loss was not identified. A build was using some of the nodes' cores at the time.
+
+## Steps that wake up together
+
+Pacing bounds the rate of starts, and needs a guess of a step's CPU time. A bound on the runnable threads would need neither. So virtual threads were tried after all, by
+lowering `MAX_PLATFORM_THREADS` to 128 for each core. Single runs of a one-core worker, on a shared machine:
+
+| Load | Platform threads | Virtual beyond 128 |
+|---|---|---|
+| 1,500 steps wake up at one instant, and compute for 15 ms | The worker was lost, and 1,359 steps repeated | No repeat |
+| 160 blocked steps, one that computes for 12 s, and timeouts of another workflow | 0.1 s late | 10.2 s late |
+
+The second load is far more common, so the change was not kept. Rejected by reasoning:
+
+- **Virtual threads only for the steps of a crowded name, with more carriers.** The number of carriers is a setting of the whole JVM, from Java 24. A step that blocks in native
+  code, such as a DNS lookup, keeps its carrier, and so does `synchronized` on Java 21. The CPU time of a virtual thread cannot be read.
+- **A worker timeout that grows with its steps.** In the first load the worker reconnected only after 20 s, which is five rounds of time slices. A frozen worker would keep its tasks as long.
+- **At most a few hundred steps on each core.** That would limit every small worker whose steps only wait.
+
+Not tried: a node could accept a late reclaim while it has given the run to no other worker. That would cover an outage that ends for all workers at once.

@@ -2,13 +2,13 @@
 
 Found by a model. Promise: HANDLER-9.
 
-Status: open
+Status: fixed for results of unknown size; open for results that were small and turn large
 
 **How it shows.** 300 runs with steps of 3 s and results of 1 MiB killed a worker with 512 MB.
 
 **Cause.** A result's size is known only when the step has returned, and by then it is on the heap.
 
-**Attempt.** `StepPacer` starts steps of unknown result size at a limited rate, with which that load completes; see [task-lifecycle.md](../task-lifecycle.md#memory). Steps that started at different times and end at one instant, such as after the outage of a partner, remain bounded only by `maxConcurrentTasks`. So are steps whose results were small and turn large.
+**First attempt.** `StepPacer` started steps of unknown result size at a limited rate, with which that load completes; see [task-lifecycle.md](../task-lifecycle.md#memory). Steps that started at different times and end at one instant, such as after the outage of a partner, remained bounded only by `maxConcurrentTasks`. So were steps whose results were small and turn large.
 
 A hard bound must reserve 1 MiB for each running step, which allows 32 steps on that heap and so breaks HANDLER-8. A user who needs the bound can set `maxConcurrentTasks` to that number.
 
@@ -20,4 +20,23 @@ both. docs/workflows.md promises 2,048 "handlers that execute at once", and that
 it must start all of A. It then has started all of B, whose 300 MiB exist before any code of the SDK runs again. That exceeds HANDLER-9's
 "an eighth of its heap" on any heap below 2,400 MiB. A bound needs a declared result size, which would be a new feature.
 
-**Test.** `ThreadedWorkerTest.runningStepsOfUnknownResultSizeFitInTheMemoryBudget` is expected to fail.
+**Fix.** Where the two conflict, the worker now keeps the memory bound. `ResultBudget` admits a step only if the expected results of all running steps fit in a
+quarter of the heap, with 1 MiB for a name that has no result yet. The rate for memory is deleted. Single runs on two cores, with steps that return 1 MiB at one instant:
+
+| Heap | Runs | Before | Now |
+|---|---|---|---|
+| 256 MB | 300 | | 48 at once; done |
+| 512 MB | 150 | Worker lost for silence, all steps repeated | |
+| 512 MB | 300 | Out of memory | 96 at once; done |
+| 2 GB | 600 | | 384 at once; done |
+
+Half of the heap was not tried, since 150 results had already failed. G1 gives such an array two regions, and the worker holds the value, its encoding and a decoded copy.
+
+**Cost.** Until the first step of a name has returned, a worker runs 192 of them for each GiB of heap, however long they last. Program A above needs a heap of 1.6 GiB, or a
+result that is `void`, a primitive or an enum. 3,000 runs that waited behind such steps took 0.2 cores of the worker and of the node, since their tasks go back and forth.
+
+**Still open.** After 20 small results of the same name, the 300 large ones exhausted 512 MB, and the fix does not act on them. Reserving 1 MiB for every step with a string
+would limit all such steps for good. Holding a result by a soft reference until it is encoded would avoid the crash, but repeat steps on a healthy worker. Neither was built.
+
+**Tests.** `StepPacerTest.runningStepsOfUnknownResultSizeFitInTheMemoryBudget` and `stepNamesShareTheMemoryBudget`.
+`stepsWhoseResultsMayTurnLargeFitInTheMemoryBudget` is expected to fail.

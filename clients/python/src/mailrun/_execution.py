@@ -22,6 +22,8 @@ T = TypeVar("T")
 # Keeps a call far below the size limit of a frame.
 _MAX_RELEASES_PER_CALL = 100_000
 
+_SCALAR_TYPES = (None, type(None), bool, int, float)
+
 Encoder = Callable[[Any, bool], Payload]
 """Takes a value, and `is_lenient`."""
 
@@ -147,7 +149,12 @@ class Execution:
         functions = [self._create_step_function(*pair) for pair in zip(steps, codecs, strict=True)]
         with self._register_functions(functions) as function_ids:
             requests = [
-                {"name": step.name, "function": function_id, **format_options(step.options)}
+                {
+                    "name": step.name,
+                    "function": function_id,
+                    "scalarResult": step.result_type in _SCALAR_TYPES,
+                    **format_options(step.options),
+                }
                 for step, function_id in zip(steps, function_ids, strict=True)
             ]
             payloads = self.call("runSteps", steps=requests, paged=True)

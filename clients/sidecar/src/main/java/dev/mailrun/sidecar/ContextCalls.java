@@ -9,6 +9,7 @@ import dev.mailrun.sdk.EncodedValue;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.IfUnclaimed;
 import dev.mailrun.sdk.internal.foreign.ForeignContext;
+import dev.mailrun.sdk.internal.foreign.ForeignStep;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import dev.mailrun.sdk.workflow.Loop;
@@ -209,7 +210,8 @@ record ContextCalls(
         step.getText("name"),
         EncodedValue.class,
         parseStepOptions(step),
-        attempt -> functions.runStep(functionId, attempt));
+        new ForeignStep(
+            attempt -> functions.runStep(functionId, attempt), step.getFlag("scalarResult")));
   }
 
   private static StepOptions parseStepOptions(Message step) {

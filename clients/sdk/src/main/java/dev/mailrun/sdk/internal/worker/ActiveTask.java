@@ -72,7 +72,7 @@ final class ActiveTask implements TaskOwner {
   interface Host {
     boolean isStopping();
 
-    long getMaxResultBytes();
+    ResultBudget getResultBudget();
 
     int getMaxConcurrentTasks();
 
@@ -376,7 +376,7 @@ final class ActiveTask implements TaskOwner {
   public boolean admitStep(Step<?> step) {
     if (admittingPacer == null && refusingPacer == null) {
       StepPacer pacer =
-          workflow.getPacer(step, host.getMaxResultBytes(), host.getMaxConcurrentTasks());
+          workflow.getPacer(step, host.getResultBudget(), host.getMaxConcurrentTasks());
       if (pacer.tryStart()) {
         admittingPacer = pacer;
       } else {

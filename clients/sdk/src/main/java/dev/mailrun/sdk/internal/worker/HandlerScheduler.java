@@ -30,7 +30,7 @@ final class HandlerScheduler {
   private static final int MAX_TASKS_PER_HANDLER = 4;
 
   private static final long MAX_HANDLERS_PER_FREE_HANDLER = 3;
-  private static final long MAX_RESERVED_BYTES_PER_FREE_BYTE = 3;
+  static final long MAX_RESERVED_BYTES_PER_FREE_BYTE = 3;
 
   /** The most credits that a node counts. */
   private static final int MAX_FREE_TASK_COUNT = 1 << 16;
@@ -182,10 +182,6 @@ final class HandlerScheduler {
 
   int getMaxRunningCount() {
     return maxRunningCount;
-  }
-
-  long getMaxBytes() {
-    return maxBytes;
   }
 
   long countFreeBytes() {
@@ -392,9 +388,9 @@ final class HandlerScheduler {
   }
 
   /**
-   * Returns the tasks that have waited too long for a handler, or for memory if they have committed
-   * nothing. After its time slice, any wait of a task is too long: tasks that return from commits
-   * would otherwise take every free handler, and the worker would grant no credit.
+   * Returns the tasks that have waited too long for a handler or a pacer, or for memory if they
+   * have committed nothing. After its time slice, any wait of a task is too long: tasks that return
+   * from commits would otherwise take every free handler, and the worker would grant no credit.
    */
   List<ActiveTask> listOverdueTasks(long nowNanos) {
     return Stream.of(
@@ -409,6 +405,7 @@ final class HandlerScheduler {
         .filter(
             task ->
                 !task.handler.hasCommittedEntries()
+                    || task.getRefusingPacer() != null
                     || runningCount >= maxRunningCount
                     || isAtLimit(task.workflow)
                     || mustYieldMemory(task, nowNanos))

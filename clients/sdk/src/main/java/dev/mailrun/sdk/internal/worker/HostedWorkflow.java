@@ -44,7 +44,7 @@ final class HostedWorkflow {
   }
 
   /** Names beyond the limit share one pacer. Any thread may call it. */
-  StepPacer getPacer(Step<?> step, long maxBytes, int handlerCount) {
+  StepPacer getPacer(Step<?> step, ResultBudget resultBudget, int handlerCount) {
     StepPacer pacer = pacersByStepName.get(step.name());
     return pacer != null
         ? pacer
@@ -53,7 +53,7 @@ final class HostedWorkflow {
             name ->
                 new StepPacer(
                     step,
-                    maxBytes,
+                    resultBudget,
                     handlerCount,
                     () -> HandlerThreadPool.isStalled(stepExecutor),
                     isOverloaded));

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.sdk.internal.foreign.ForeignStep;
 import dev.mailrun.sdk.workflow.Step;
 import java.lang.invoke.MethodType;
 import java.util.List;
@@ -18,10 +19,11 @@ import java.util.function.BooleanSupplier;
  * Paces the steps with one name, which need memory for their results, and CPU after they have
  * blocked. Neither can be refused once they run.
  *
- * <p>Steps start freely while their expected results fit in {@code maxBytes}, and their expected
- * CPU time in one second of all cores. Beyond that, as many start each second as fit, so steps of
- * similar duration also end at that rate. Until the first result, the largest is expected, and
- * {@link #INITIAL_CPU_NANOS}. A parallel group counts as its first step.
+ * <p>A step starts only if its expected result fits in the {@link ResultBudget}, or if no other
+ * runs. Steps start freely while their expected CPU time fits in one second of all cores. Beyond
+ * that, as many start each second as fit, so steps of similar duration also end at that rate. Until
+ * the first result, the largest is expected, and {@link #INITIAL_CPU_NANOS}. A parallel group
+ * counts as its first step.
  *
  * <p>A higher CPU time applies only while measured steps keep ending, because the running ones may
  * only block. If they compute instead, their pool reports an overload, which suspends paced starts.
@@ -46,7 +48,7 @@ final class StepPacer {
   /** The pacer that measures the step in progress on a handler's thread. */
   private static final ThreadLocal<StepPacer> MEASURING_PACER = new ThreadLocal<>();
 
-  private final long maxBytes;
+  private final ResultBudget resultBudget;
   private final BooleanSupplier isExecutorStalled;
   private final BooleanSupplier isOverloaded;
 
@@ -71,27 +73,40 @@ final class StepPacer {
    */
   StepPacer(
       Step<?> step,
-      long maxBytes,
+      ResultBudget resultBudget,
       int handlerCount,
       BooleanSupplier isStepPoolStalled,
       BooleanSupplier isOverloaded) {
     this.isOverloaded = isOverloaded;
-    this.maxBytes = maxBytes;
+    this.resultBudget = resultBudget;
     if (readCpuNanos() >= 0) {
       assumedCpuNanos.set(Math.min(INITIAL_CPU_NANOS, MAX_RAMP_NANOS * CORE_COUNT / handlerCount));
     }
     this.isExecutorStalled =
         step.options().attemptTimeout() == null ? () -> false : isStepPoolStalled;
-    this.isSizeKnown =
-        step.resultType().getType() instanceof Class<?> type
-            && MethodType.methodType(type).unwrap().returnType().isPrimitive();
+    this.isSizeKnown = hasScalarResult(step);
+    resultBudget.addReservation(() -> runningCount.get() * getExpectedBytes());
+  }
+
+  private static boolean hasScalarResult(Step<?> step) {
+    return step.function() instanceof ForeignStep foreign
+        ? foreign.hasScalarResult()
+        : step.resultType().getType() instanceof Class<?> type
+            && (type.isEnum() || MethodType.methodType(type).unwrap().returnType().isPrimitive());
   }
 
   /** Counts a step as running, if its result and its CPU time fit. Any thread may call it. */
   boolean tryStart() {
+    return tryAddStep(/* isPaced= */ false);
+  }
+
+  private boolean tryAddStep(boolean isPaced) {
     int count = runningCount.getAndIncrement();
-    if (count * getExpectedBytes() < maxBytes
-        && count * getCpuIntervalNanos() < PERIOD_NANOS
+    long expectedBytes = getExpectedBytes();
+    if ((isPaced || count * getCpuIntervalNanos() < PERIOD_NANOS)
+        && (expectedBytes == 0
+            || count == 0
+            || resultBudget.isWithinShare((count + 1) * expectedBytes))
         && !isExecutorStalled.getAsBoolean()) {
       return true;
     }
@@ -104,25 +119,22 @@ final class StepPacer {
     if (tryStart()) {
       return true;
     }
-    if (isExecutorStalled.getAsBoolean()) {
-      return false;
-    }
     if (hasNewCpuSample.getAndSet(false)) {
       cpuEstimateExpiryNanos = nowNanos + PERIOD_NANOS;
     }
-    long cpuIntervalNanos =
+    long intervalNanos =
         nowNanos < cpuEstimateExpiryNanos
             ? getCpuIntervalNanos()
             : Math.min(getCpuIntervalNanos(), INITIAL_CPU_NANOS / CORE_COUNT);
-    long intervalNanos = Math.max(getMemoryIntervalNanos(), cpuIntervalNanos);
     if (lastPacedStartNanos < nowNanos - intervalNanos - PERIOD_NANOS) {
       lastPacedStartNanos = nowNanos;
     }
-    if (nowNanos - lastPacedStartNanos < intervalNanos || isOverloaded.getAsBoolean()) {
+    if (nowNanos - lastPacedStartNanos < intervalNanos
+        || isOverloaded.getAsBoolean()
+        || !tryAddStep(/* isPaced= */ true)) {
       return false;
     }
     lastPacedStartNanos += intervalNanos;
-    runningCount.incrementAndGet();
     return true;
   }
 
@@ -199,10 +211,6 @@ final class StepPacer {
 
   private long getMeasuredCpuNanos() {
     return Math.max(handlerCpuNanos.get(), attemptCpuNanos.get());
-  }
-
-  private long getMemoryIntervalNanos() {
-    return PERIOD_NANOS * getExpectedBytes() / maxBytes;
   }
 
   private long getExpectedBytes() {

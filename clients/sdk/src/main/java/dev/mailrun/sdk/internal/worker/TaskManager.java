@@ -66,6 +66,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final TurnScheduler turns;
   private final Map<String, HostedWorkflow> workflowsByName = new HashMap<>();
   private final HandlerScheduler scheduler;
+  private final ResultBudget resultBudget;
   private final CreditAllocator creditAllocator;
   private final HandlerCache cache;
   private final TaskReclaimer reclaimer;
@@ -96,6 +97,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     long halfBudgetBytes = Math.ceilDiv(settings.maxTaskBytes(), 2);
     this.scheduler =
         new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes, workflows.size());
+    this.resultBudget = new ResultBudget(2 * settings.maxTaskBytes());
     this.creditAllocator = new CreditAllocator(scheduler, workflowsByName);
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
     this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, sessionOpener, this);
@@ -132,8 +134,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   @Override
-  public long getMaxResultBytes() {
-    return scheduler.getMaxBytes();
+  public ResultBudget getResultBudget() {
+    return resultBudget;
   }
 
   @Override

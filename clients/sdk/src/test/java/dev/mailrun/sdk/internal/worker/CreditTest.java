@@ -338,10 +338,19 @@ class CreditTest {
   }
 
   @Test
+  void suspectsStartFasterOnceTheWorkerHasOutlivedTheirSurvivalTime() {
+    assertThat(countSuspectStartsInFiveSeconds(1_000, 100)).isEqualTo(1_000);
+  }
+
+  @Test
   @ExpectedToFail(
       reason = "journal/bugs/repeated-worker-losses.md",
-      messagePattern = "Expecting AtomicInteger\\(1?\\d\\) to have value")
+      messagePattern = "expected: 20\\s+but was: 1?\\d\\b")
   void runsThatManyUnrelatedLossesHitStartWithinFiveSeconds() {
+    assertThat(countSuspectStartsInFiveSeconds(20, 20_000)).isEqualTo(20);
+  }
+
+  private int countSuspectStartsInFiveSeconds(int suspectCount, long survivalMillis) {
     var startCount = new AtomicInteger();
     Workflow<Integer, ?> handler = (context, input) -> 0;
     startWorker(
@@ -350,8 +359,12 @@ class CreditTest {
         List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
     loop.advance(MILLISECONDS.toNanos(100));
     var frame = NodeFrame.newBuilder();
-    for (int count = 0; count < 20; count++) {
-      frame.addTasksBuilder().setWorkflow(WORKFLOW).setWorkerLossCount(7);
+    for (int count = 0; count < suspectCount; count++) {
+      frame
+          .addTasksBuilder()
+          .setWorkflow(WORKFLOW)
+          .setWorkerLossCount(7)
+          .setWorkerSurvivalMicros(MILLISECONDS.toMicros(survivalMillis));
     }
     nodes.getFirst().deliver(frame);
 
@@ -360,7 +373,7 @@ class CreditTest {
       nodes.getFirst().deliver(NodeFrame.newBuilder());
     }
 
-    assertThat(startCount).hasValue(20);
+    return startCount.get();
   }
 
   @Test
@@ -464,6 +477,44 @@ class CreditTest {
     loop.advance(MILLISECONDS.toNanos(500));
     assertThat(startCount).hasValue(0);
     assertThat(node.workflowLimits).containsEntry(WORKFLOW, 1);
+  }
+
+  @Test
+  void taskThatAwaitsItsPacerGoesBackAfterACommit() {
+    List<Runnable> executions = new ArrayList<>();
+    Runnable runHandlers =
+        () -> {
+          for (int count = 0; count < 20; count++) {
+            if (!executions.isEmpty()) {
+              executions.removeFirst().run();
+            }
+            loop.advance(MILLISECONDS.toNanos(50));
+          }
+        };
+    Workflow<Integer, ?> handler =
+        (context, input) -> {
+          context.step("validate", step -> {});
+          return context.step(
+              "export",
+              String.class,
+              step -> {
+                runHandlers.run();
+                return "";
+              });
+        };
+    startWorker(
+        new HandlerEnvironment(executions::add, false, loop::getNanoTime, () -> 0, random),
+        new WorkerSettings(List.of("host-0:1"), "", "worker", "build", 10, 1 << 19, 0),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    FakeNode node = nodes.getFirst();
+    node.endsTasks = true;
+    node.continuesAfterSteps = true;
+    deliverTasks(WORKFLOW, 2);
+
+    runHandlers.run();
+
+    assertThat(node.idleReleaseCount).isOne();
   }
 
   @Test

@@ -152,7 +152,7 @@ final class HandlerSchedulerTest {
   void tasksThatAwaitAPacerLeaveCreditsForOtherTasksOfTheirWorkflow() {
     var largeScheduler = new HandlerScheduler(2_048, 1 << 20, 1);
     Step<Integer> step = Step.of("render", Integer.class, unused -> 0);
-    StepPacer pacer = workflow.getPacer(step, 1 << 20, 2_048);
+    StepPacer pacer = workflow.getPacer(step, new ResultBudget(1 << 20), 2_048);
     for (int sample = 0; sample < 500; sample++) {
       pacer.recordCpuNanos(SECONDS.toNanos(1));
     }
@@ -186,7 +186,7 @@ final class HandlerSchedulerTest {
             new Class<?>[] {ActiveTask.Host.class},
             (proxy, method, arguments) ->
                 switch (method.getName()) {
-                  case "getMaxResultBytes" -> Long.valueOf(1 << 20);
+                  case "getResultBudget" -> new ResultBudget(1 << 20);
                   case "getMaxConcurrentTasks" -> Integer.valueOf(2_048);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

@@ -4,14 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.sdk.EncodedValue;
+import dev.mailrun.sdk.internal.foreign.ForeignStep;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class StepPacerTest {
@@ -20,7 +25,7 @@ final class StepPacerTest {
 
   @Test
   void stepsThatComputeStartNoFasterThanTheCoresFinishThem() {
-    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false);
+    var pacer = new StepPacer(STEP, new ResultBudget(1 << 20), 2_048, () -> false, () -> false);
     for (int sample = 0; sample < 500; sample++) {
       pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
     }
@@ -40,7 +45,8 @@ final class StepPacerTest {
   void stepsOfUnknownCpuTimeStartGradually() {
     StepPacer pacer =
         CompletableFuture.supplyAsync(
-                () -> new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false),
+                () ->
+                    new StepPacer(STEP, new ResultBudget(1 << 20), 2_048, () -> false, () -> false),
                 new HandlerThreadPool("test-handler").createQueue())
             .join();
 
@@ -52,7 +58,7 @@ final class StepPacerTest {
 
   @Test
   void highCpuEstimateAppliesOnlyWhileStepsKeepEnding() {
-    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false);
+    var pacer = new StepPacer(STEP, new ResultBudget(1 << 20), 2_048, () -> false, () -> false);
     for (int sample = 0; sample < 500; sample++) {
       pacer.recordCpuNanos(MILLISECONDS.toNanos(250));
     }
@@ -70,7 +76,8 @@ final class StepPacerTest {
   @Test
   void overloadSuspendsOnlyPacedStarts() {
     var isOverloaded = new AtomicBoolean(true);
-    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, isOverloaded::get);
+    var pacer =
+        new StepPacer(STEP, new ResultBudget(1 << 20), 2_048, () -> false, isOverloaded::get);
     for (int sample = 0; sample < 500; sample++) {
       pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
     }
@@ -79,6 +86,76 @@ final class StepPacerTest {
     assertThat(countStartsInSecond(pacer, 1)).isZero();
     isOverloaded.set(false);
     assertThat(countStartsInSecond(pacer, 2)).isPositive();
+  }
+
+  @Test
+  void runningStepsOfUnknownResultSizeFitInTheMemoryBudget() {
+    assertThat(countStartsInTenMinutes(createTextPacer(new ResultBudget(2 << 20))))
+        .isBetween(1L, 2L);
+  }
+
+  @Test
+  void stepNamesShareTheMemoryBudget() {
+    var budget = new ResultBudget(64 << 20);
+
+    assertThat(Stream.generate(() -> createTextPacer(budget)).limit(4))
+        .map(StepPacerTest::countStartsInTenMinutes)
+        .containsExactly(48L, 12L, 3L, 1L);
+  }
+
+  @Test
+  void smallResultFreesTheMemoryOfAllRunningSteps() {
+    StepPacer pacer = createTextPacer(new ResultBudget(64 << 20));
+    countStartsInTenMinutes(pacer);
+
+    finishSmallStep(pacer);
+
+    assertThat(countStartsInTenMinutes(pacer)).isEqualTo(600);
+  }
+
+  @Test
+  void foreignStepsWithScalarResultsNeedNoMemory() {
+    var step =
+        Step.of(
+            "notify",
+            EncodedValue.class,
+            new ForeignStep(
+                context -> {
+                  throw new AssertionError();
+                },
+                true));
+    var pacer = new StepPacer(step, new ResultBudget(0), 2_048, () -> false, () -> false);
+
+    assertThat(countStartsInTenMinutes(pacer)).isEqualTo(600);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/k15-running-steps-exceed-memory.md",
+      messagePattern = "less than or equal to:\\s+64L")
+  void stepsWhoseResultsMayTurnLargeFitInTheMemoryBudget() {
+    StepPacer pacer = createTextPacer(new ResultBudget(64 << 20));
+    assertThat(pacer.tryStart()).isTrue();
+    finishSmallStep(pacer);
+
+    assertThat(countStartsInTenMinutes(pacer)).isLessThanOrEqualTo(64);
+  }
+
+  private static StepPacer createTextPacer(ResultBudget budget) {
+    var step = Step.of("export", String.class, context -> "");
+    return new StepPacer(step, budget, 2_048, () -> false, () -> false);
+  }
+
+  private static long countStartsInTenMinutes(StepPacer pacer) {
+    return IntStream.range(0, 600)
+        .filter(second -> pacer.tryStartAt(SECONDS.toNanos(second)))
+        .count();
+  }
+
+  private static void finishSmallStep(StepPacer pacer) {
+    Command.Builder command = Command.newBuilder();
+    command.getCommitBuilder().addEntriesBuilder().getStepBuilder().getResultBuilder();
+    pacer.finish(List.of(command.build()));
   }
 
   private static int countStartsInSecond(StepPacer pacer, int second) {
@@ -97,7 +174,7 @@ final class StepPacerTest {
       reason = "any number of blocked steps can begin to compute together",
       messagePattern = "less than:\\s+2500L")
   void stepsThatCanWakeUpTogetherFitInTheWorkerTimeout() {
-    var pacer = new StepPacer(STEP, 1 << 20, 2_048, () -> false, () -> false);
+    var pacer = new StepPacer(STEP, new ResultBudget(1 << 20), 2_048, () -> false, () -> false);
     pacer.recordCpuNanos(MILLISECONDS.toNanos(20));
     long timeSliceMillis = 4;
 
@@ -117,13 +194,15 @@ final class StepPacerTest {
     var pacer =
         new StepPacer(
             new Step<>("quote", Integer.class, options, step -> 0),
-            1 << 20,
+            new ResultBudget(1 << 20),
             2_048,
             isStalled::get,
             () -> false);
 
     assertThat(pacer.tryStartAt(0)).isFalse();
-    assertThat(new StepPacer(STEP, 1 << 20, 2_048, isStalled::get, () -> false).tryStart())
+    assertThat(
+            new StepPacer(STEP, new ResultBudget(1 << 20), 2_048, isStalled::get, () -> false)
+                .tryStart())
         .isTrue();
     isStalled.set(false);
     assertThat(pacer.tryStartAt(0)).isTrue();

@@ -12,7 +12,6 @@ import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
-import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -550,23 +549,5 @@ final class ThreadedWorkerTest {
 
     harness.waitUntil(
         () -> harness.describe("order").getStatus() == RunStatus.RUN_STATUS_COMPLETED);
-  }
-
-  /** The pacer limits how fast such steps start, but not how many end at one instant. */
-  @Test
-  @ExpectedToFail(
-      reason = "steps whose first result has not arrived have no memory bound",
-      messagePattern = "less than or equal to:\\s+2L")
-  void runningStepsOfUnknownResultSizeFitInTheMemoryBudget() {
-    var pacer =
-        new StepPacer(
-            Step.of("export", String.class, step -> ""), 2 << 20, 2_048, () -> false, () -> false);
-
-    long startedCount =
-        IntStream.range(0, 600)
-            .filter(second -> pacer.tryStartAt(TimeUnit.SECONDS.toNanos(second)))
-            .count();
-
-    assertThat(startedCount).isLessThanOrEqualTo(2);
   }
 }
