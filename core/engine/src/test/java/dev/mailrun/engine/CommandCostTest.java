@@ -15,6 +15,7 @@ import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.protocol.SetTimeoutHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,26 @@ class CommandCostTest {
     assertThat(prefetch).isNull();
   }
 
+  @Test
+  void commandsOfOneEntryShareThePrefetchOfTheirRun() {
+    TestRun run = archiveLongRun();
+    Command hold =
+        Command.newBuilder().setSetTimeoutHold(SetTimeoutHold.newBuilder().setHeld(true)).build();
+    ItemPrefetch first = createPrefetch(run, hold);
+
+    for (int index = 0; index < 100; index++) {
+      assertThat(first.tryMerge(createPrefetch(run, hold))).isTrue();
+    }
+    first.readItems(partition.store, loadedBytes -> true);
+
+    assertThat(partition.store.readBytes).isBetween(1L * STEP_COUNT * STEP_BYTES, 1L << 20);
+  }
+
+  private ItemPrefetch createPrefetch(TestRun run, Command command) {
+    return partition.callPinned(
+        run.runId(), handle -> partition.engine.createCommandPrefetch(handle, command));
+  }
+
   private TestRun archiveLongRun() {
     TestRun run = partition.startRun("run");
     for (int index = 0; index < STEP_COUNT; index++) {
@@ -107,9 +128,7 @@ class CommandCostTest {
     partition.runBackgroundWork();
     var dryRun = ResetRun.newBuilder().setDryRun(true).setRequestToken(1);
     Command command = Command.newBuilder().setRunId(run.runId()).setReset(dryRun).build();
-    ItemPrefetch prefetch =
-        partition.callPinned(
-            run.runId(), handle -> partition.engine.createCommandPrefetch(handle, command));
+    ItemPrefetch prefetch = createPrefetch(run, command);
     prefetch.readItems(partition.store, loadedBytes -> true);
     return prefetch.getCostBytes();
   }

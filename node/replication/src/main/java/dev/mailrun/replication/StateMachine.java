@@ -21,6 +21,11 @@ public interface StateMachine {
    */
   void onAppend(long index, long term, ByteString data);
 
+  /** Returns false to postpone {@link #onAppend} for every entry but the next to be applied. */
+  default boolean canPrefetch() {
+    return true;
+  }
+
   /** Withdraws the announced entries from {@code fromIndex} on, which a leader has replaced. */
   default void onTruncate(long fromIndex) {}
 

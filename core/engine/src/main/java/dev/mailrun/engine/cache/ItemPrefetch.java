@@ -5,6 +5,9 @@ import dev.mailrun.engine.item.RunItems;
 import dev.mailrun.engine.item.WriteBuffer;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.store.KeyValueReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ItemPrefetch {
   private final RunHandle handle;
   private final byte[] encodedRecord;
-  private final Consumer<Run> operation;
+  private final List<Consumer<Run>> operations = new ArrayList<>(1);
   private final int storedCheckpointCount;
   private final long expectedBytes;
   private Map<ItemKey, byte @Nullable []> values = Map.of();
@@ -31,13 +34,21 @@ public final class ItemPrefetch {
   public ItemPrefetch(RunHandle handle, byte[] encodedRecord, Consumer<Run> operation) {
     this.handle = handle;
     this.encodedRecord = encodedRecord;
-    this.operation = operation;
+    operations.add(operation);
     this.storedCheckpointCount = handle.getStoredCheckpointCount();
     this.expectedBytes = handle.estimateItemBytes();
   }
 
   public Consumer<Run> getOperation() {
-    return operation;
+    return operations.getFirst();
+  }
+
+  /**
+   * Adds the operation of {@code later} if it starts from the same record, which is then decoded
+   * once. Returns whether this prefetch now serves both. Neither may have begun to read.
+   */
+  public boolean tryMerge(ItemPrefetch later) {
+    return Arrays.equals(encodedRecord, later.encodedRecord) && operations.addAll(later.operations);
   }
 
   /** Returns an estimate of the bytes that {@link #readItems} loads. It is not a bound. */
@@ -67,8 +78,11 @@ public final class ItemPrefetch {
     var buffer = new WriteBuffer(reader);
     var items = new RunItems(handle.getKey(), buffer);
     try {
-      operation.accept(
-          Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits()));
+      Run copy = Run.decode(handle.getRunId(), encodedRecord, items, handle.getInlineLimits());
+      for (Consumer<Run> operation : operations) {
+        reader.beginOperation();
+        operation.accept(copy);
+      }
     } catch (RecordingReader.ReservationRefusedException e) {
       values = Map.of();
     } catch (RuntimeException e) {

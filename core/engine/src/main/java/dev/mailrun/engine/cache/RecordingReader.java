@@ -54,6 +54,11 @@ final class RecordingReader implements KeyValueReader {
     return values;
   }
 
+  /** The reads of one operation do not show that those of the next are consecutive. */
+  void beginOperation() {
+    numberedReadCount = 0;
+  }
+
   long getLoadedBytes() {
     return loadedBytes;
   }

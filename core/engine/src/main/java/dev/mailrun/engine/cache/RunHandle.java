@@ -396,6 +396,11 @@ public final class RunHandle {
     return run != null;
   }
 
+  /** Returns whether the caller's pin alone keeps the record in memory. */
+  public boolean hasOnePin() {
+    return pinCount == 1;
+  }
+
   boolean isPinnedOnlyByCheckpoint() {
     return pinCount == 1 && storedIndexEntries != null;
   }

@@ -235,7 +235,8 @@ public final class Applier implements Replica {
     long lastIndex = Math.min(getExecutionLimit(), Math.min(cache.getLastIndex(), splitIndex - 1));
     long windowBytes = getAnnounceWindowBytes();
     while (announcedIndex < lastIndex
-        && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex) < windowBytes) {
+        && cache.getBytesAfter(appliedIndex) - cache.getBytesAfter(announcedIndex) < windowBytes
+        && (announcedIndex <= appliedIndex || machine.canPrefetch())) {
       Entry entry = cache.getEntry(++announcedIndex);
       if (entry.type() == Entry.Type.COMMAND) {
         machine.onAppend(entry.index(), entry.term(), entry.data());

@@ -1,7 +1,10 @@
 package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
+import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.protocol.CommandBatch;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,16 +60,20 @@ final class AnnouncedEntry {
     if (discarded) {
       return;
     }
-    loaded = true;
+    Map<RunHandle, ItemRead> readsByRun = new HashMap<>();
     for (int position : commands.listReadingPositions()) {
       ItemPrefetch prefetch = commands.createPrefetch(position);
       if (prefetch != null) {
-        var read = new ItemRead(prefetch, budget.createEmptyReservation());
+        ItemRead read = readsByRun.get(commands.getRun(position));
+        if (read == null || !read.prefetch.tryMerge(prefetch)) {
+          read = new ItemRead(prefetch, budget.createEmptyReservation());
+          readsByRun.put(commands.getRun(position), read);
+          loader.prefetchItems(read);
+        }
         itemReads[position] = read;
-        loader.prefetchItems(read);
-        loaded = false;
       }
     }
+    loaded = readsByRun.isEmpty();
     if (!loaded) {
       loader.afterLoads(this::onItemsLoaded);
     }

@@ -21,18 +21,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchedReads<R extends BatchedReads.Request> {
   /** The loop needs 2 to 10 ms for this cost. A batch ends with the request that reaches it. */
-  static final long MAX_BATCH_COST_BYTES = 4 << 20;
+  private static final long MAX_BATCH_COST_BYTES = 4 << 20;
+
+  /** The cheapest request costs a token of the scheduler. */
+  private static final long MAX_BATCH_SIZE = MAX_BATCH_COST_BYTES / Scheduler.BYTES_PER_TOKEN;
 
   /** A command or query, whose run is pinned and loaded. */
-  interface Request {
-    RunHandle run();
+  abstract static class Request {
+    final RunHandle run;
 
-    /** Returns null if the request reads only its run's record. */
-    @Nullable ItemPrefetch prefetch();
+    /** It has a copy of the record, so it is created only for a batch. */
+    @Nullable ItemPrefetch prefetch;
 
-    /** Returns false if the request will end without its items. */
-    default boolean needsItems() {
-      return true;
+    Request(RunHandle run) {
+      this.run = run;
+    }
+
+    /** Returns null if the request reads only its run's record, or will end without a read. */
+    abstract @Nullable ItemPrefetch createPrefetch();
+
+    /** Returns whether the request costs as little as a send, so that it needs no batch. */
+    final boolean isCheap() {
+      return run.getEncodedSize() < Scheduler.BYTES_PER_TOKEN && createPrefetch() == null;
     }
   }
 
@@ -53,12 +63,7 @@ final class BatchedReads<R extends BatchedReads.Request> {
     this.context = context;
     this.share = context.readBudget().getShare(purpose);
     this.executor = executor;
-    this.maxCostBytes = Math.min(MAX_BATCH_COST_BYTES, share.getCapacityBytes());
-  }
-
-  /** Returns whether a request costs as little as a send, so that it needs no batch. */
-  static boolean isCheap(RunHandle run, @Nullable ItemPrefetch prefetch) {
-    return prefetch == null && run.getEncodedSize() < Scheduler.BYTES_PER_TOKEN;
+    this.maxCostBytes = Math.clamp(share.getCapacityBytes(), 1, MAX_BATCH_COST_BYTES);
   }
 
   int getRequestCount() {
@@ -66,7 +71,7 @@ final class BatchedReads<R extends BatchedReads.Request> {
   }
 
   void addRequest(R request) {
-    requestsByRun.computeIfAbsent(request.run(), _ -> new ArrayDeque<>()).add(request);
+    requestsByRun.computeIfAbsent(request.run, _ -> new ArrayDeque<>()).add(request);
     requestCount++;
   }
 
@@ -92,9 +97,10 @@ final class BatchedReads<R extends BatchedReads.Request> {
     List<Read> reads = new ArrayList<>();
     for (long costBytes = 0; requestCount > 0 && costBytes < maxCostBytes; ) {
       R request = takeRequest();
-      long recordCostBytes = (long) Scheduler.BYTES_PER_TOKEN + request.run().getEncodedSize();
+      long recordCostBytes = maxCostBytes / MAX_BATCH_SIZE + request.run.getEncodedSize();
       candidates.add(request);
-      reads.add(new Read(request.needsItems() ? request.prefetch() : null, recordCostBytes));
+      request.prefetch = request.createPrefetch();
+      reads.add(new Read(request.prefetch, recordCostBytes));
       costBytes += recordCostBytes;
     }
     executor.execute(
@@ -123,7 +129,7 @@ final class BatchedReads<R extends BatchedReads.Request> {
   private void finishReads(List<R> candidates, Batch<R> batch, Consumer<Batch<R>> callback) {
     long loadedBytes = 0;
     for (R request : batch.requests()) {
-      ItemPrefetch prefetch = request.prefetch();
+      ItemPrefetch prefetch = request.prefetch;
       loadedBytes += prefetch == null ? 0 : prefetch.getLoadedBytes();
     }
     batch.reservation().resizeTo(loadedBytes);
@@ -145,8 +151,9 @@ final class BatchedReads<R extends BatchedReads.Request> {
   }
 
   private void requeue(R request) {
-    ArrayDeque<R> requests = requestsByRun.computeIfAbsent(request.run(), _ -> new ArrayDeque<>());
-    requestsByRun.putFirst(request.run(), requests);
+    ArrayDeque<R> requests = requestsByRun.computeIfAbsent(request.run, _ -> new ArrayDeque<>());
+    requestsByRun.putFirst(request.run, requests);
+    request.prefetch = null;
     requests.addFirst(request);
     requestCount++;
   }

@@ -34,13 +34,24 @@ public final class CommandPacer implements Leadership.Service {
           ResultCode.RESULT_CODE_UNAVAILABLE,
           "The partition is busy with other commands for large runs");
 
-  private record HeldCommand(
-      RunHandle run,
-      @Nullable ItemPrefetch prefetch,
-      Command command,
-      Consumer<CommandResult> callback,
-      long arrivalNanos)
-      implements BatchedReads.Request {
+  private final class HeldCommand extends BatchedReads.Request {
+    final Command command;
+    final Consumer<CommandResult> callback;
+    final long arrivalNanos;
+
+    HeldCommand(
+        RunHandle run, Command command, Consumer<CommandResult> callback, long arrivalNanos) {
+      super(run);
+      this.command = command;
+      this.callback = callback;
+      this.arrivalNanos = arrivalNanos;
+    }
+
+    @Override
+    @Nullable ItemPrefetch createPrefetch() {
+      return leadership.getEngine().createCommandPrefetch(run, command);
+    }
+
     void complete(CommandResult result) {
       run.setCompletedPrefetch(command, null);
       run.unpin();
@@ -83,13 +94,10 @@ public final class CommandPacer implements Leadership.Service {
     leadership.loadRunWithoutLinger(
         command.getRunId(),
         run -> {
-          ItemPrefetch prefetch =
-              leadership.isActive()
-                  ? leadership.getEngine().createCommandPrefetch(run, command)
-                  : null;
-          if (leadership.isActive() && !BatchedReads.isCheap(run, prefetch)) {
+          var held = new HeldCommand(run, command, callback, arrivalNanos);
+          if (leadership.isActive() && !held.isCheap()) {
             releaseAdmission.run();
-            holdCommand(new HeldCommand(run, prefetch, command, callback, arrivalNanos));
+            holdCommand(held);
           } else {
             leadership.submit(
                 command,
@@ -155,8 +163,8 @@ public final class CommandPacer implements Leadership.Service {
       if (getHeldNanos(held) > 2 * MAX_QUEUED_NANOS) {
         onResult.accept(QUEUE_IS_LONG);
       } else {
-        held.run().setCompletedPrefetch(held.command(), held.prefetch());
-        leadership.submit(held.command(), onResult);
+        held.run.setCompletedPrefetch(held.command, held.prefetch);
+        leadership.submit(held.command, onResult);
       }
     }
     completePart(batch);
@@ -191,6 +199,6 @@ public final class CommandPacer implements Leadership.Service {
   }
 
   private long getHeldNanos(HeldCommand held) {
-    return context.loop().getNanoTime() - held.arrivalNanos();
+    return context.loop().getNanoTime() - held.arrivalNanos;
   }
 }

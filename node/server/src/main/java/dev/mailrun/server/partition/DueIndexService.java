@@ -56,6 +56,11 @@ abstract class DueIndexService implements Leadership.Service {
     return 0;
   }
 
+  /** Returns the tokens that a job holds until {@link #handle} replaces them. */
+  int getLoadingTokenCount() {
+    return 1;
+  }
+
   @Override
   public void onDue(Table index, RunHandle run, long expiredDeadline) {
     if (index == table && !runIdsInFlight.contains(run.getRunId())) {
@@ -90,7 +95,7 @@ abstract class DueIndexService implements Leadership.Service {
     DueRun next = queue.pollDueRun(leadership.getTime());
     if (next != null && runIdsInFlight.add(next.runId())) {
       var job = new Job();
-      job.holdTokens(next.group(), 1);
+      job.holdTokens(next.group(), getLoadingTokenCount());
       leadership.loadRun(next.runId(), job::handleIfDue);
     }
     return next != null;
@@ -133,6 +138,11 @@ abstract class DueIndexService implements Leadership.Service {
     }
 
     /** Replaces the tokens that the job holds until it ends. */
+    void holdTokens(int newTokenCount) {
+      holdTokens(group, newTokenCount);
+    }
+
+    /** Does the same, and moves the job to another group. */
     void holdTokens(int newGroup, int newTokenCount) {
       addTokensInFlight(group, -tokenCount);
       addTokensInFlight(newGroup, newTokenCount);

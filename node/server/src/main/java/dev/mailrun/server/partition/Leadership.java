@@ -76,6 +76,7 @@ public final class Leadership {
       RunLoader loader,
       RunLoader itemLoader,
       QueryLoader queryLoader,
+      RecordWindow window,
       Scheduler scheduler,
       Replica replica,
       PartitionEngine engine,
@@ -91,7 +92,7 @@ public final class Leadership {
     this.engine = engine;
     this.dependencies = dependencies;
     this.term = term;
-    this.proposer = new Proposer(context, loader, replica, engine, batchTimer);
+    this.proposer = new Proposer(context, loader, window, replica, engine, batchTimer);
     this.reader = new PartitionReader(replica, this::isActive, () -> findRefusal() != null);
     this.outcomeLoader = new OutcomeLoader(this, itemLoader);
     this.pacer = new CommandPacer(this);
@@ -392,6 +393,7 @@ public final class Leadership {
   }
 
   void poll() {
+    proposer.admitWaiting();
     if (storedCheckpoint < startedCheckpoint) {
       long elapsedNanos = context.loop().getNanoTime() - checkpointStartNanos;
       scheduler.getBudget().recordCheckpointInFlight(elapsedNanos);

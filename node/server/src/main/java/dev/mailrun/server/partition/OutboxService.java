@@ -7,6 +7,7 @@ import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FindReceiver;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
@@ -94,6 +95,7 @@ final class OutboxService extends DueIndexService {
             answersByRunId.put(attempt.command().getRunId(), answer);
             addTokensInFlight(attempt.group(), -attempt.tokenCount());
             destinations.addHeldBytes(attempt.group(), -attempt.reservedBytes());
+            destinations.recordAttempt(attempt.group(), isFinal(answer));
             reservation.shrinkBy(attempt.getSizeBytes());
             leadership.getContext().turns().requestTurn();
             if (answersByRunId.size() == attempts.size()) {
@@ -133,14 +135,33 @@ final class OutboxService extends DueIndexService {
     for (Command command : delivery.commands()) {
       int group = getDestinationGroup(command.getRunId());
       int tokenCount = 1 + leadership.getScheduler().chargeBytes(command.getSerializedSize());
-      if (hasRoom(group)) {
+      int reservedBytes = reservation.isEmpty() ? 0 : command.getSerializedSize();
+      if (!hasRoom(group)) {
+        continue;
+      }
+      if (destinations.needsProbe(group, reservedBytes)) {
+        probeDestination(group, command.getRunId());
+      } else {
         addTokensInFlight(group, tokenCount);
-        int reservedBytes = reservation.isEmpty() ? 0 : command.getSerializedSize();
         destinations.addHeldBytes(group, reservedBytes);
         attempts.add(new Attempt(command, group, tokenCount, reservedBytes));
       }
     }
     return attempts;
+  }
+
+  /** The group has no room until the leader of {@code runId} answers, or the query times out. */
+  private void probeDestination(int group, String runId) {
+    destinations.beginProbe(group);
+    router.query(
+        Query.newBuilder()
+            .setRunId(runId)
+            .setFindReceiver(FindReceiver.getDefaultInstance())
+            .build(),
+        answer -> {
+          destinations.endProbe(group, answer.hasReceiver());
+          leadership.getContext().turns().requestTurn();
+        });
   }
 
   private int getDestinationGroup(String runId) {

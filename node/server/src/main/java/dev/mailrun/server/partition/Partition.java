@@ -45,6 +45,7 @@ public final class Partition implements StateMachine.Reloadable {
   private final RunLoader loader;
   private final RunLoader itemLoader;
   private final QueryLoader queryLoader;
+  private final RecordWindow window;
   private final BatchTimer batchTimer;
   private final ArrayDeque<AnnouncedEntry> announced = new ArrayDeque<>();
   private PartitionEngine engine;
@@ -75,6 +76,7 @@ public final class Partition implements StateMachine.Reloadable {
     this.loader = loader;
     this.itemLoader = itemLoader;
     this.queryLoader = queryLoader;
+    this.window = new RecordWindow(context);
     this.batchTimer = new BatchTimer(context.time());
     reload(metadata);
   }
@@ -133,6 +135,12 @@ public final class Partition implements StateMachine.Reloadable {
     }
   }
 
+  /** A leader has loaded the records of its entries within the window before it proposed them. */
+  @Override
+  public boolean canPrefetch() {
+    return leadership != null || window.hasRoom();
+  }
+
   @Override
   public void onAppend(long index, long term, ByteString data) {
     Proposer.Proposal proposal =
@@ -186,6 +194,7 @@ public final class Partition implements StateMachine.Reloadable {
     }
     applyCommands(entry);
     entry.releaseItems();
+    entry.commands.releaseRecords();
     return true;
   }
 
@@ -223,7 +232,7 @@ public final class Partition implements StateMachine.Reloadable {
 
   private AnnouncedEntry parseEntry(long index, ByteString data) {
     CommandBatch batch = EntryCompression.parseEntry(data);
-    var commands = new PinnedCommands(engine, loader);
+    var commands = new PinnedCommands(engine, loader, window);
     batch.getCommandsList().forEach(commands::addCommand);
     CommandBatch header = batch.toBuilder().clearCommands().build();
     return new AnnouncedEntry(index, header, commands, loader, context.readBudget());
@@ -250,6 +259,7 @@ public final class Partition implements StateMachine.Reloadable {
             loader,
             itemLoader,
             queryLoader,
+            window,
             scheduler,
             replica,
             engine,

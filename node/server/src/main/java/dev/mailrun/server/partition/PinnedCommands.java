@@ -23,6 +23,7 @@ final class PinnedCommands {
 
   private final PartitionEngine engine;
   private final RunLoader loader;
+  private final RecordWindow.Charge charge;
   private final MemoryPrefetcher prefetcher = new MemoryPrefetcher();
   private final List<Command> commands = new ArrayList<>();
   private final List<RunHandle> runs = new ArrayList<>();
@@ -34,7 +35,8 @@ final class PinnedCommands {
   private int liveCount;
   private boolean unpinned;
 
-  PinnedCommands(PartitionEngine engine, RunLoader loader) {
+  PinnedCommands(PartitionEngine engine, RunLoader loader, RecordWindow window) {
+    this.charge = window.new Charge();
     this.engine = engine;
     this.loader = loader;
   }
@@ -44,6 +46,9 @@ final class PinnedCommands {
     commands.add(command);
     sizeBytes += CodedOutputStream.computeMessageSize(CommandBatch.COMMANDS_FIELD_NUMBER, command);
     RunHandle run = engine.pinRun(command.getRunId());
+    if (run.hasOnePin()) {
+      charge.addRun(run);
+    }
     loader.prefetch(run);
     readingPositions.set(runs.size());
     runs.add(run);
@@ -126,9 +131,15 @@ final class PinnedCommands {
     return runs.get(position);
   }
 
+  /** Makes room in the {@link RecordWindow}, once the runs are unpinned. */
+  void releaseRecords() {
+    charge.releaseRuns();
+  }
+
   /** Unpins the runs of commands that will not be applied. */
   void unpinRuns() {
     unpinned = true;
     runs.forEach(RunHandle::unpin);
+    releaseRecords();
   }
 }

@@ -1,5 +1,6 @@
 package dev.mailrun.server.partition;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -35,7 +36,7 @@ final class Proposer {
 
   /** A queued or proposed entry, with one callback per command. */
   final class Proposal {
-    final PinnedCommands commands = new PinnedCommands(engine, loader);
+    final PinnedCommands commands = new PinnedCommands(engine, loader, window);
     final List<Consumer<CommandResult>> callbacks = new ArrayList<>();
 
     /** The fields of the entry other than its commands. */
@@ -80,16 +81,27 @@ final class Proposer {
     }
   }
 
+  private record WaitingCommand(
+      Command command, Consumer<CommandResult> callback, long arrivalNanos) {}
+
   private final PartitionContext context;
   private final Replica replica;
   private final PartitionEngine engine;
   private final BatchTimer batchTimer;
   private final RunLoader loader;
+  private final RecordWindow window;
+
+  /**
+   * The commands whose runs are not yet pinned, because the window is full. They follow the queue.
+   */
+  private final ArrayDeque<WaitingCommand> waiting = new ArrayDeque<>();
+
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private final Map<Long, Proposal> proposalsByIndex = new LinkedHashMap<>();
   private final List<BuildRecord> queuedBuilds = new ArrayList<>();
   private long queuedSinceNanos;
   private boolean isBlocked;
+  private boolean awaitsLoads;
   private boolean lastBatchMayLag;
   private boolean forkVerificationQueued;
   private @Nullable PermitBounds queuedPermitBounds;
@@ -97,11 +109,13 @@ final class Proposer {
   Proposer(
       PartitionContext context,
       RunLoader loader,
+      RecordWindow window,
       Replica replica,
       PartitionEngine engine,
       BatchTimer batchTimer) {
     this.context = context;
     this.loader = loader;
+    this.window = window;
     this.replica = replica;
     this.engine = engine;
     this.batchTimer = batchTimer;
@@ -112,6 +126,56 @@ final class Proposer {
       callback.accept(FieldVersions.UPGRADE_IN_PROGRESS);
       return;
     }
+    // The run of an expiry or a commit is already in memory, and neither needs an order.
+    if (command.hasExpire() || command.hasCommit() || (waiting.isEmpty() && window.hasRoom())) {
+      addToQueue(command, callback);
+      return;
+    }
+    waiting.add(new WaitingCommand(command, callback, context.loop().getNanoTime()));
+    if (waiting.size() == 1) {
+      awaitRoom();
+    }
+  }
+
+  /**
+   * Queues the waiting commands for which the window has room. If one has waited for a second, it
+   * refuses all of them, so that no send overtakes one that its client will repeat.
+   */
+  void admitWaiting() {
+    if (!waiting.isEmpty()
+        && context.loop().getNanoTime() - waiting.getFirst().arrivalNanos() > MAX_BLOCKED_NANOS) {
+      takeWaiting().forEach(command -> command.callback().accept(NodeResults.UNAVAILABLE));
+    }
+    while (!waiting.isEmpty() && window.hasRoom()) {
+      WaitingCommand next = waiting.removeFirst();
+      addToQueue(next.command(), next.callback());
+    }
+    if (!waiting.isEmpty()) {
+      awaitRoom();
+    }
+  }
+
+  private List<WaitingCommand> takeWaiting() {
+    List<WaitingCommand> taken = List.copyOf(waiting);
+    waiting.clear();
+    return taken;
+  }
+
+  /** An applied entry makes room too, so {@link #takeProposal} requests a turn. */
+  private void awaitRoom() {
+    context.time().requestTurnAfter(NANOSECONDS.toMillis(MAX_BLOCKED_NANOS));
+    if (!awaitsLoads && window.hasLoads()) {
+      awaitsLoads = true;
+      loader.afterLoads(
+          () -> {
+            awaitsLoads = false;
+            admitWaiting();
+          });
+      loader.expediteLoads();
+    }
+  }
+
+  private void addToQueue(Command command, Consumer<CommandResult> callback) {
     if (queue.isEmpty()) {
       queuedSinceNanos = context.loop().getNanoTime();
       context.turns().requestTurn();
@@ -307,6 +371,9 @@ final class Proposer {
   }
 
   @Nullable Proposal takeProposal(long index) {
+    if (!waiting.isEmpty()) {
+      context.turns().requestTurn();
+    }
     return proposalsByIndex.remove(index);
   }
 
@@ -322,8 +389,10 @@ final class Proposer {
   private void refuseQueued(CommandResult refusal) {
     // A callback may enqueue another command.
     List<Proposal> refused = List.copyOf(queue);
+    List<WaitingCommand> refusedWaiting = takeWaiting();
     queue.clear();
     refused.forEach(proposal -> proposal.failCommands(refusal));
+    refusedWaiting.forEach(command -> command.callback().accept(refusal));
     queuedSinceNanos = context.loop().getNanoTime();
   }
 }

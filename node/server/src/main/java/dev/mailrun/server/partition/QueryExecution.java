@@ -3,7 +3,6 @@ package dev.mailrun.server.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.engine.QueryHandlers;
-import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.query.ListRunsHandler;
@@ -167,8 +166,12 @@ public final class QueryExecution {
 
   private void loadItems(RunHandle run) {
     if (canAnswer() && !mustAwaitClose(run)) {
-      ItemPrefetch prefetch = leadership.getEngine().createQueryPrefetch(run, query);
-      leadership.getQueryLoader().loadItems(run, prefetch, this::canAnswer, () -> finishRead(run));
+      leadership
+          .getQueryLoader()
+          .loadItems(
+              run,
+              () -> canAnswer() ? leadership.getEngine().createQueryPrefetch(run, query) : null,
+              () -> finishRead(run));
     } else {
       finishRead(run);
     }

@@ -2,7 +2,7 @@ package dev.mailrun.server.partition;
 
 import dev.mailrun.engine.cache.ItemPrefetch;
 import dev.mailrun.engine.cache.RunHandle;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
  * in flight, so no more than that precedes a scan of timers on its thread, or a turn on the loop.
  */
 final class QueryLoader {
-  private record QueuedQuery(
-      RunHandle run, @Nullable ItemPrefetch prefetch, BooleanSupplier canAnswer, Runnable answer)
-      implements BatchedReads.Request {
+  private static final class QueuedQuery extends BatchedReads.Request {
+    private final Supplier<@Nullable ItemPrefetch> prefetchFactory;
+    private final Runnable answer;
+
+    QueuedQuery(RunHandle run, Supplier<@Nullable ItemPrefetch> prefetchFactory, Runnable answer) {
+      super(run);
+      this.prefetchFactory = prefetchFactory;
+      this.answer = answer;
+    }
+
     @Override
-    public boolean needsItems() {
-      return canAnswer.getAsBoolean();
+    @Nullable ItemPrefetch createPrefetch() {
+      return prefetchFactory.get();
     }
 
     void answerWithItems() {
@@ -35,16 +42,15 @@ final class QueryLoader {
   }
 
   /**
-   * Runs {@code answer} now or later, with the items of {@code prefetch} in memory unless {@code
-   * canAnswer} was false. The caller keeps {@code run} pinned until then. Admission bounds the
-   * number of queries.
+   * Runs {@code answer} now or later, with the items of its prefetch in memory. The caller keeps
+   * {@code run} pinned until then. Admission bounds the number of queries.
    */
-  void loadItems(
-      RunHandle run, @Nullable ItemPrefetch prefetch, BooleanSupplier canAnswer, Runnable answer) {
-    if (BatchedReads.isCheap(run, prefetch)) {
+  void loadItems(RunHandle run, Supplier<@Nullable ItemPrefetch> prefetchFactory, Runnable answer) {
+    var query = new QueuedQuery(run, prefetchFactory, answer);
+    if (query.isCheap()) {
       answer.run();
     } else {
-      queue.addRequest(new QueuedQuery(run, prefetch, canAnswer, answer));
+      queue.addRequest(query);
       startBatch();
     }
   }

@@ -27,6 +27,12 @@ final class TimerService extends DueIndexService {
   /** Keeps up the rate of timeouts while a slow disk or network makes commits take a second. */
   private static final int MAX_TOKENS_IN_FLIGHT = 4_096;
 
+  /** A timeout holds a further token for each multiple of this in its record: 16 MiB in all. */
+  private static final int RECORD_BYTES_PER_TOKEN = 4 << 10;
+
+  /** Only its load reveals the size of a record, so 512 of a group are loaded at a time. */
+  private static final int LOADING_TOKEN_COUNT = 4;
+
   /** From log time to the latest bound of true time when this leader first applied it. */
   private final NavigableMap<Long, Long> decisionTimes = new TreeMap<>();
 
@@ -71,7 +77,14 @@ final class TimerService extends DueIndexService {
   }
 
   @Override
+  int getLoadingTokenCount() {
+    return LOADING_TOKEN_COUNT;
+  }
+
+  @Override
   void handle(RunHandle run, Job job) {
+    job.holdTokens(1 + run.getEncodedSize() / RECORD_BYTES_PER_TOKEN);
+    leadership.getScheduler().chargeBytes(run.getEncodedSize());
     long deadline = Math.max(run.getDeadline(), releaseTime);
     boolean overdue = deadline <= leadership.getClusterTime();
     leadership.submit(

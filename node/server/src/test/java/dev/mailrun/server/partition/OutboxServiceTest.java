@@ -8,7 +8,6 @@ import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.Task;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -110,11 +109,18 @@ class OutboxServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "Each destination may hold one delivery, however many are unavailable",
-      messagePattern = "waiters of the read budget")
   void manyUnavailablePartitionsLeaveRoomInTheReadBudget() {
     assertReadsAreNotDelayed(90, 1);
+  }
+
+  @Test
+  void largeDeliveryLeavesOnceItsPartitionAnswersBesideManyThatDoNot() {
+    storeStuckDeliveries(90, 1);
+
+    harness.router.unavailablePartitions.removeIf(partitionIndex -> partitionIndex % 3 == 0);
+    harness.advanceMillis(4_000);
+
+    assertThat(harness.router.deliveredRunIds).hasSize(30).doesNotHaveDuplicates();
   }
 
   @Test

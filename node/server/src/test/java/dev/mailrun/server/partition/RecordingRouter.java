@@ -53,7 +53,15 @@ final class RecordingRouter implements CommandRouter {
 
   @Override
   public void query(Query query, Consumer<QueryResult> callback) {
-    throw new AssertionError("Only a fork queries other partitions");
+    if (!query.hasFindReceiver()) {
+      throw new AssertionError("Only a fork sends other queries to partitions");
+    }
+    boolean isAvailable = !unavailablePartitions.contains(getPartitionIndex(query.getRunId()));
+    QueryResult answer =
+        isAvailable
+            ? QueryResult.newBuilder().setReceiver(CommandResult.getDefaultInstance()).build()
+            : Results.toQueryResult(unavailableAnswer);
+    loop.schedule(MILLISECONDS.toNanos(isAvailable ? 5 : 3_000), () -> callback.accept(answer));
   }
 
   @Override
