@@ -9,6 +9,7 @@ import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.workload.Operator;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +98,21 @@ class WorkerShareTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void runsOfACrowdedPartitionGetTheirShareOfTheOnlyHandler(long seed) {
+    IntSummaryStatistics crowdedCounts = countTasksOfCrowdedRuns(seed);
+
+    assertThat(crowdedCounts.getAverage()).isGreaterThan(8);
+    assertThat(crowdedCounts.getMin()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/k75-crowded-partition-gets-small-share.md",
+      messagePattern = "greater than or equal to:\\s+10")
+  void everyRunGetsHalfOfTheEvenShareOfTheOnlyHandler() {
+    assertThat(countTasksOfCrowdedRuns(2).getMin()).isGreaterThanOrEqualTo(10);
+  }
+
+  private static IntSummaryStatistics countTasksOfCrowdedRuns(long seed) {
     Simulation simulation = Simulation.start(Scenario.PARKED_RETRY, seed, null);
     var operator =
         new Operator(simulation.scheduler, simulation.cluster, simulation.random.split());
@@ -133,13 +150,10 @@ class WorkerShareTest {
       Stream.ofNullable(completions.poll()).forEach(Runnable::run);
     }
 
-    IntSummaryStatistics crowdedCounts =
-        taskCountsByRunId.keySet().stream()
-            .filter(WorkerShareTest::isInCrowdedPartition)
-            .mapToInt(taskCountsByRunId::get)
-            .summaryStatistics();
-    assertThat(crowdedCounts.getAverage()).isGreaterThan(8);
-    assertThat(crowdedCounts.getMin()).isGreaterThanOrEqualTo(3);
+    return taskCountsByRunId.keySet().stream()
+        .filter(WorkerShareTest::isInCrowdedPartition)
+        .mapToInt(taskCountsByRunId::get)
+        .summaryStatistics();
   }
 
   private static boolean isInCrowdedPartition(String runId) {
