@@ -233,11 +233,9 @@ final class ActiveTask implements TaskOwner {
   }
 
   boolean mayHaveUncommittedStep() {
-    return switch (stepState.get()) {
-      case COMMITTED -> hasUnrecordedWork();
-      case UNCOMMITTED -> true;
-      case FORBIDDEN -> false;
-    };
+    StepState current = stepState.get();
+    return current == StepState.UNCOMMITTED
+        || (current == StepState.COMMITTED && hasUnrecordedWork());
   }
 
   /** Keeps an executing handler from starting a step, unless it has started or announced one. */
