@@ -37,6 +37,7 @@ result that is `void`, a primitive or an enum. 3,000 runs that waited behind suc
 
 **Still open.** After 20 small results of the same name, the 300 large ones exhausted 512 MB, and the fix does not act on them. Reserving 1 MiB for every step with a string
 would limit all such steps for good. Holding a result by a soft reference until it is encoded would avoid the crash, but repeat steps on a healthy worker. Neither was built.
+One step or parallel group of each name can always run, so a single very wide group, or hundreds of distinct names, can also exceed the budget.
 
 **Tests.** `StepPacerTest.runningStepsOfUnknownResultSizeFitInTheMemoryBudget` and `stepNamesShareTheMemoryBudget`.
 `stepsWhoseResultsMayTurnLargeFitInTheMemoryBudget` is expected to fail.

@@ -63,16 +63,16 @@ final class HandlerGate {
   }
 
   /** Unwinds the handler instead if the task is known to be lost, or a step must wait. */
-  void enterStep(Step<?> firstStep) {
-    if (owner == null || !owner.isOwned() || !owner.admitStep(firstStep) || !owner.tryStartStep()) {
+  void enterStep(List<Step<?>> group) {
+    if (owner == null || !owner.isOwned() || !owner.admitStep(group) || !owner.tryStartStep()) {
       throw releaseTask();
     }
     inStep = true;
   }
 
   /** See {@link TaskOwner#admitStep}. */
-  boolean admitStep(Step<?> firstStep) {
-    return Objects.requireNonNull(owner).admitStep(firstStep);
+  boolean admitStep(List<Step<?>> group) {
+    return Objects.requireNonNull(owner).admitStep(group);
   }
 
   /** See {@link TaskOwner#setWithdrawal}. */

@@ -173,9 +173,10 @@ record StepRunner(
   }
 
   private void announceAtMostOnceSteps(List<StepBranch> branches, BitSet announcedIndexes) {
+    List<Step<?>> group = listSteps(branches);
     for (StepBranch branch : branches) {
       // No other worker may start an announced step, so it must not wait for admission.
-      if (branch.step().options().isAtMostOnce() && gate.admitStep(branches.getFirst().step())) {
+      if (branch.step().options().isAtMostOnce() && gate.admitStep(group)) {
         announcedIndexes.set(branch.index());
         cursor.append(
             MarkerRecorder.createEntry(
@@ -247,7 +248,7 @@ record StepRunner(
                 gate.getOwner()));
       }
     }
-    AttemptExecutor.Round round = execute(branches.getFirst().step(), attempts);
+    AttemptExecutor.Round round = execute(listSteps(branches), attempts);
     for (StepEntry entry : round.entries()) {
       outcomes[entry.getBranchIndex()] = omitUnsupportedFlag(entry);
     }
@@ -270,8 +271,14 @@ record StepRunner(
         : entry;
   }
 
-  private AttemptExecutor.Round execute(Step<?> firstStep, List<StepAttempt> attempts) {
-    gate.enterStep(firstStep);
+  private static List<Step<?>> listSteps(List<StepBranch> branches) {
+    List<Step<?>> steps = new ArrayList<>(branches.size());
+    branches.forEach(branch -> steps.add(branch.step()));
+    return steps;
+  }
+
+  private AttemptExecutor.Round execute(List<Step<?>> group, List<StepAttempt> attempts) {
+    gate.enterStep(group);
     cursor.onStepStart();
     try {
       return executor.executeAll(attempts, signals);

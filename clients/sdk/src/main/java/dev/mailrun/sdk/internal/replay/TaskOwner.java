@@ -37,10 +37,11 @@ public interface TaskOwner {
   }
 
   /**
-   * Returns false if {@code step} must wait for memory. The handler is then started again. The
-   * answer is constant until the next decision, and an admission outlasts the step's announcement.
+   * Returns false if the steps of {@code group} must wait for memory. The handler is then started
+   * again. The answer is constant until the next decision, and an admission outlasts the step's
+   * announcement.
    */
-  default boolean admitStep(Step<?> step) {
+  default boolean admitStep(List<Step<?>> group) {
     return true;
   }
 

@@ -371,10 +371,11 @@ final class ActiveTask implements TaskOwner {
   }
 
   @Override
-  public boolean admitStep(Step<?> step) {
+  public boolean admitStep(List<Step<?>> group) {
     if (admittingPacer == null && refusingPacer == null) {
       StepPacer pacer =
-          workflow.getPacer(step, host.getResultBudget(), host.getMaxConcurrentTasks());
+          workflow.getPacer(group.getFirst(), host.getResultBudget(), host.getMaxConcurrentTasks());
+      pacer.recordGroup(group);
       if (pacer.tryStart()) {
         admittingPacer = pacer;
       } else {

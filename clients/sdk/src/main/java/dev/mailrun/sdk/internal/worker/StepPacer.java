@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
  * runs. Steps start freely while their expected CPU time fits in one second of all cores. Beyond
  * that, as many start each second as fit, so steps of similar duration also end at that rate. Until
  * the first result, the largest is expected, and {@link #INITIAL_CPU_NANOS}. A parallel group
- * counts as its first step.
+ * counts as one step, which has the first one's name and all of the results.
  *
  * <p>A higher CPU time applies only while measured steps keep ending, because the running ones may
  * only block. If they compute instead, their pool reports an overload, which suspends paced starts.
@@ -63,6 +63,10 @@ final class StepPacer {
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ResultSize resultSize = new ResultSize();
   private volatile boolean isSizeKnown;
+
+  /** The most steps of one group whose results may be large. It applies until the first result. */
+  private final AtomicLong unknownResultCount = new AtomicLong();
+
   private final AtomicBoolean hasNewCpuSample = new AtomicBoolean();
   private long cpuEstimateExpiryNanos = Long.MIN_VALUE;
   private long lastPacedStartNanos = Long.MIN_VALUE;
@@ -84,8 +88,16 @@ final class StepPacer {
     }
     this.isExecutorStalled =
         step.options().attemptTimeout() == null ? () -> false : isStepPoolStalled;
-    this.isSizeKnown = hasScalarResult(step);
+    recordGroup(List.of(step));
     resultBudget.addReservation(() -> runningCount.get() * getExpectedBytes());
+  }
+
+  /** Call it before {@code group} asks to start. Any thread may call it. */
+  void recordGroup(List<Step<?>> group) {
+    if (!isSizeKnown) {
+      long count = group.stream().filter(step -> !hasScalarResult(step)).count();
+      unknownResultCount.accumulateAndGet(count, Math::max);
+    }
   }
 
   private static boolean hasScalarResult(Step<?> step) {
@@ -214,6 +226,8 @@ final class StepPacer {
   }
 
   private long getExpectedBytes() {
-    return isSizeKnown ? resultSize.getLargeBytes() : Limits.MAX_PAYLOAD_BYTES;
+    return isSizeKnown
+        ? resultSize.getLargeBytes()
+        : unknownResultCount.get() * Limits.MAX_PAYLOAD_BYTES;
   }
 }

@@ -169,7 +169,7 @@ final class HandlerSchedulerTest {
               handler,
               new HistoryPager(task, new Semaphore(0)),
               0);
-      if (!active.admitStep(step)) {
+      if (!active.admitStep(List.of(step))) {
         largeScheduler.onTaskAdded(active);
         largeScheduler.enqueue(active, 0);
         refusedCount++;

@@ -104,6 +104,16 @@ final class StepPacerTest {
   }
 
   @Test
+  void parallelGroupReservesMemoryForEachResult() {
+    var pacer = new StepPacer(STEP, new ResultBudget(64 << 20), 2_048, () -> false, () -> false);
+    Step<String> export = Step.of("export", String.class, context -> "");
+
+    pacer.recordGroup(List.of(STEP, export, export, export, export));
+
+    assertThat(countStartsInTenMinutes(pacer)).isEqualTo(12);
+  }
+
+  @Test
   void smallResultFreesTheMemoryOfAllRunningSteps() {
     StepPacer pacer = createTextPacer(new ResultBudget(64 << 20));
     countStartsInTenMinutes(pacer);
