@@ -14,7 +14,6 @@ import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import dev.mailrun.sdk.internal.migration.EarlierRules;
-import dev.mailrun.testing.ExpectedToFail;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -240,14 +239,19 @@ final class ClassShapeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "The element is refused as null, and not decoded as an instance that wraps null",
-      messagePattern = "field /items: .* contains null")
   void valueClassInAListMayWrapNull() {
     Remarks remarks =
         assertDoesNotThrow(() -> Json.decodeText("{\"items\":[null]}", Remarks.class));
 
-    assertThat(remarks.getItems()).doesNotContainNull();
+    assertThat(remarks.getItems()).hasSize(1).doesNotContainNull();
+    assertRecordable(remarks);
+  }
+
+  @Test
+  void declarationDecidesWhetherANullElementIsAValueClass() {
+    assertRecordable(new RemarkGroups());
+    assertThatThrownBy(() -> Json.decodeText("{\"required\":[null]}", RemarkGroups.class))
+        .hasMessageContaining("contains null");
   }
 
   @Value

@@ -76,3 +76,14 @@ data class Names(val items: List<String>) : List<String> by items
 @JvmInline value class OptionalText(val text: String?)
 
 data class Remarks(val items: List<OptionalText>)
+
+@JvmInline value class RequiredText(val text: String)
+
+data class RemarkGroups(
+  val unique: Set<OptionalText> = setOf(OptionalText(null), OptionalText("a")),
+  val byAuthor: Map<String, List<OptionalText>> = mapOf("a" to listOf(OptionalText(null))),
+  val optional: List<OptionalText?> = listOf(null),
+  val required: List<RequiredText> = listOf(),
+) {
+  var drafts: List<OptionalText> = listOf(OptionalText(null))
+}

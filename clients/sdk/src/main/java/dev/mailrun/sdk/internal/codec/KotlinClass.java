@@ -3,8 +3,12 @@ package dev.mailrun.sdk.internal.codec;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +54,54 @@ record KotlinClass(
               ? ObjectGraphs.listContents(value)
               : null;
       return elements == null || elements.stream().allMatch(lastArgument::admitsValue);
+    }
+
+    /**
+     * Replaces each null in the decoded container {@code value} where the element type is a value
+     * class that can wrap null, and is itself not nullable. Only the declaration tells them apart.
+     * Returns whether the type then admits {@code value}.
+     */
+    boolean tryBoxNulls(@Nullable Object value) {
+      boxNullElements(value);
+      return admitsValue(value);
+    }
+
+    @SuppressWarnings("unchecked")
+    private void boxNullElements(@Nullable Object value) {
+      if (lastArgument == null
+          || value == null
+          || !lastArgument.containsValueClass()
+          || admitsValue(value)) {
+        return;
+      }
+      UnaryOperator<@Nullable Object> boxElement = lastArgument::boxNull;
+      switch (value) {
+        case Object[] array -> Arrays.asList(array).replaceAll(boxElement);
+        case Map<?, ?> map ->
+            ((Map<?, Object>) map).replaceAll((key, old) -> boxElement.apply(old));
+        case Collection<?> collection -> {
+          List<@Nullable Object> elements = new ArrayList<>(collection);
+          elements.replaceAll(boxElement);
+          collection.clear();
+          ((Collection<@Nullable Object>) collection).addAll(elements);
+        }
+        default -> {}
+      }
+    }
+
+    private boolean containsValueClass() {
+      return KotlinClasses.hasKind(jvmClass, Kind.VALUE_CLASS)
+          || (lastArgument != null && lastArgument.containsValueClass());
+    }
+
+    private @Nullable Object boxNull(@Nullable Object element) {
+      boxNullElements(element);
+      return element == null
+              && !isNullable
+              && jvmClass != null
+              && KotlinClasses.hasKind(jvmClass, Kind.VALUE_CLASS)
+          ? new KotlinValueClass(jvmClass).createFromNull()
+          : element;
     }
   }
 

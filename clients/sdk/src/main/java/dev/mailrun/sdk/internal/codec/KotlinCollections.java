@@ -59,7 +59,7 @@ final class KotlinCollections implements ValueInstantiators {
     @Override
     public Object createUsingDelegate(DeserializationContext context, Object elements)
         throws IOException {
-      if (!type.admitsValue(elements)) {
+      if (!type.admitsValue(elements) && !type.tryBoxNulls(elements)) {
         context.reportInputMismatch(
             getValueClass(), "the array contains null, and its Kotlin type is not nullable");
       }

@@ -225,7 +225,7 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
     KotlinValueClass valueClass = valueClassesByIndex.get(index);
     boolean isValid =
         valueClass == null
-            ? type.admitsValue(value)
+            ? type.admitsValue(value) || type.tryBoxNulls(value)
             : value != null || type.isNullable() || valueClass.admitsNull();
     if (!isValid) {
       throw KotlinNullability.createError(context, parameter);

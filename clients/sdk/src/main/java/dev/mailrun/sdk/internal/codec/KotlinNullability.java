@@ -40,8 +40,12 @@ record KotlinNullability(String propertyName, Field field, KotlinClass.DeclaredT
 
   void checkValue(DeserializationContext context, BeanDeserializerBase deserializer, Object bean)
       throws JsonMappingException {
-    if (!field.getDeclaringClass().isInstance(bean)
-        || type.admitsValue(InstanceFields.getValue(field, bean))) {
+    if (!field.getDeclaringClass().isInstance(bean)) {
+      return;
+    }
+    Object value = InstanceFields.getValue(field, bean);
+    if (type.admitsValue(value)
+        || (KotlinIntrospector.isActive(context.getConfig()) && type.tryBoxNulls(value))) {
       return;
     }
     SettableBeanProperty property = deserializer.findProperty(propertyName);

@@ -99,6 +99,19 @@ final class KotlinValueClass {
     return property == null || property.type().isNullable();
   }
 
+  /** Returns the instance that is written as null, or null if the declaration has none. */
+  @Nullable Object createFromNull() {
+    return wrapsNullable()
+        ? box(unbox(Reflection.invokeMethod(constructorMethod, null, new Object[] {null})))
+        : null;
+  }
+
+  private boolean wrapsNullable() {
+    KotlinClass.Property property = KotlinClasses.findProperty(field);
+    return (property != null && property.type().isMarkedNullable())
+        || (wrappedClass != null && wrappedClass.wrapsNullable());
+  }
+
   Object box(@Nullable Object unboxed) {
     return Reflection.invokeMethod(boxMethod, null, unboxed);
   }
