@@ -6,7 +6,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.mailrun.sdk.worker.Worker;
 import dev.mailrun.sdk.workflow.TerminalException;
-import dev.mailrun.testing.ExpectedToFail;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,10 +30,13 @@ final class BulkRunIdReuseTest extends SdkTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"resume, resume", "hold, timeouts hold", "release, timeouts release"})
-  @ExpectedToFail(
-      reason = "journal/bugs/bulk-cancel-ends-later-run.md",
-      messagePattern = "summary of the command.*(Resumed|Held|Released) runs: 1")
+  @CsvSource({
+    "resume, resume",
+    "hold, timeouts hold",
+    "release, timeouts release",
+    "cancel, cancel",
+    "terminate, terminate"
+  })
   void bulkCommandLeavesALaterRunUnchanged(String runId, String command) throws Exception {
     var workflow =
         define(

@@ -53,7 +53,8 @@ final class BulkOperation {
    * Prepares an operation on at most {@code rate} runs a second.
    *
    * @param batchRequest a route under /v1/run-batches, or null to count the runs only
-   * @param createBody returns the fields of the action for an item of a listing
+   * @param createBody returns the fields of the action for an item of a listing, which also has the
+   *     {@code stateMachineVersion} of its page
    */
   BulkOperation(
       ApiClient client,
@@ -119,6 +120,8 @@ final class BulkOperation {
           readPage(
               listing.withParameter("pageSize", pageSize).withParameter("pageToken", pageToken));
       List<JsonNode> runs = page.path("runs").valueStream().toList();
+      int version = page.path("stateMachineVersion").asInt();
+      runs.forEach(run -> ((ObjectNode) run).put("stateMachineVersion", version));
       if (batchRequest == null) {
         runs.forEach(
             run -> summary.addResult(run.path("runId").asText(), ApiClient.createObject()));

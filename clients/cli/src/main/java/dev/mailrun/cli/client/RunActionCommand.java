@@ -19,6 +19,8 @@ public abstract class RunActionCommand extends ClientCommand {
 
   private static final int MAX_RATE = 1_000_000;
 
+  private static final int INSTANCE_PRECONDITION_VERSION = 5;
+
   private final String path;
   private final String confirmation;
   private final String countLabel;
@@ -53,11 +55,7 @@ public abstract class RunActionCommand extends ClientCommand {
 
     @Override
     ObjectNode createBody(JsonNode listedRun) {
-      ObjectNode body = ApiClient.createObject().put("reason", reason);
-      // A later run may have the ID of a listed one.
-      return listedRun.hasNonNull("instanceId")
-          ? body.set("instanceId", listedRun.get("instanceId"))
-          : body;
+      return super.createBody(listedRun).put("reason", reason);
     }
   }
 
@@ -130,7 +128,12 @@ public abstract class RunActionCommand extends ClientCommand {
 
   /** Returns the body for one run. {@code listedRun} is empty unless a filter has selected it. */
   ObjectNode createBody(JsonNode listedRun) {
-    return ApiClient.createObject();
+    ObjectNode body = ApiClient.createObject();
+    // A later run may have the ID of a listed one. A cluster that is being upgraded cannot check
+    // it.
+    return listedRun.path("stateMachineVersion").asInt() >= INSTANCE_PRECONDITION_VERSION
+        ? body.set("instanceId", listedRun.get("instanceId"))
+        : body;
   }
 
   /** The preconditions keep a retry from changing a run that has closed again, or a later run. */

@@ -62,6 +62,9 @@ public final class ResumeHandler extends RunCommandHandler {
 
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    if (!run.matchesInstanceId(command.getResume().getInstanceId())) {
+      return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
+    }
     if (run.isClosed()) {
       return Outcome.unchanged(RunResults.createRunClosed(run));
     }

@@ -5,6 +5,7 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.engine.command.RunCommandHandler;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.record.RunResults;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -27,6 +28,9 @@ public final class TimeoutHoldHandler extends RunCommandHandler {
 
   @Override
   protected Outcome applyToRun(Run run, Command command, LogContext context) {
+    if (!run.matchesInstanceId(command.getSetTimeoutHold().getInstanceId())) {
+      return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
+    }
     CommandResult result = TimeoutHolds.setHold(run, command.getSetTimeoutHold(), context);
     EventDeadlines.closeDueNames(run, context);
     Waits.expireOpenWait(run, context);

@@ -52,6 +52,12 @@ public final class HttpApi {
     }
 
     @Override
+    public int getStateMachineVersion() {
+      var table = client.getRoutingTable();
+      return table == null ? 0 : table.getMap().getStateMachineVersion();
+    }
+
+    @Override
     public EventLoop getLoop() {
       return loop;
     }

@@ -23,13 +23,27 @@ final class ListingPage<T> {
     CompletableFuture<QueryResult> readPart(ListingQueries queries, ListCursor cursor, int limit);
   }
 
-  /** One kind of list. */
+  /**
+   * One kind of list.
+   *
+   * @param reportsVersion whether a page tells its reader which fields the cluster accepts
+   */
   record Listing<T>(
       String field,
       PartReader partReader,
       Function<QueryResult, List<T>> itemReader,
-      Json.ElementWriter<T> itemWriter) {}
+      Json.ElementWriter<T> itemWriter,
+      boolean reportsVersion) {
+    Listing(
+        String field,
+        PartReader partReader,
+        Function<QueryResult, List<T>> itemReader,
+        Json.ElementWriter<T> itemWriter) {
+      this(field, partReader, itemReader, itemWriter, false);
+    }
+  }
 
+  private final RunAccess runs;
   private final ListingQueries queries;
   private final Exchange exchange;
   private final Listing<T> listing;
@@ -38,6 +52,7 @@ final class ListingPage<T> {
   private int queryCount;
 
   private ListingPage(RunAccess runs, Exchange exchange, Listing<T> listing) {
+    this.runs = runs;
     this.queries = new ListingQueries(runs, exchange);
     this.exchange = exchange;
     this.listing = listing;
@@ -87,6 +102,9 @@ final class ListingPage<T> {
             json -> {
               Json.writeList(json, listing.field(), items, listing.itemWriter());
               json.writeStringField("nextPageToken", token);
+              if (listing.reportsVersion()) {
+                json.writeNumberField("stateMachineVersion", runs.getStateMachineVersion());
+              }
             }));
   }
 }

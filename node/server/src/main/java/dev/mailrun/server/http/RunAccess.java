@@ -78,6 +78,10 @@ final class RunAccess {
     return runs.isOverloaded(runId);
   }
 
+  int getStateMachineVersion() {
+    return runs.getStateMachineVersion();
+  }
+
   EventLoop getLoop() {
     return runs.getLoop();
   }

@@ -57,13 +57,21 @@ record RunAction(
               ACCEPTED,
               "terminated"),
           new RunAction(
-              "resume", List.of("chosenVersion"), RunAction::setResume, ACCEPTED, "resumed"),
+              "resume",
+              List.of("chosenVersion", "instanceId"),
+              RunAction::setResume,
+              ACCEPTED,
+              "resumed"),
           new RunAction(
-              "timeouts/hold", List.of(), (command, _) -> setHold(command, true), OK, "held"),
+              "timeouts/hold",
+              List.of("instanceId"),
+              (command, body) -> setHold(command, body, true),
+              OK,
+              "held"),
           new RunAction(
               "timeouts/release",
-              List.of(),
-              (command, _) -> setHold(command, false),
+              List.of("instanceId"),
+              (command, body) -> setHold(command, body, false),
               OK,
               "released"),
           new RunAction(
@@ -150,8 +158,8 @@ record RunAction(
     return Objects.requireNonNullElse(body.getString("reason"), "");
   }
 
-  private static void setHold(Command.Builder command, boolean held) {
-    command.getSetTimeoutHoldBuilder().setHeld(held);
+  private static void setHold(Command.Builder command, JsonBody body, boolean held) {
+    command.getSetTimeoutHoldBuilder().setHeld(held).setInstanceId(readInstanceId(body));
   }
 
   private static void setReset(Command.Builder command, JsonBody body) {
@@ -172,6 +180,7 @@ record RunAction(
   }
 
   private static void setResume(Command.Builder command, JsonBody body) {
+    command.getResumeBuilder().setInstanceId(readInstanceId(body));
     readChosenVersion(body).ifPresent(command.getResumeBuilder()::setChosenVersion);
   }
 

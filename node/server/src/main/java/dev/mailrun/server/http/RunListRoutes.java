@@ -64,7 +64,8 @@ final class RunListRoutes {
                         queries::executeQuery)
                     .readPage(),
             QueryResult::getRunsList,
-            RunJson::writeSummary));
+            RunJson::writeSummary,
+            true));
   }
 
   /** Ends {@code filter} with the shard that the request names, and returns the shard's start. */

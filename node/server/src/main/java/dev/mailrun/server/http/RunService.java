@@ -21,6 +21,9 @@ public interface RunService {
   /** Returns whether {@link #submit} would now refuse a command for {@code runId} as OVERLOADED. */
   boolean isOverloaded(String runId);
 
+  /** Returns the state machine version of the cluster, or 0 if its map is not yet known. */
+  int getStateMachineVersion();
+
   /** Returns the caller's loop. */
   EventLoop getLoop();
 

@@ -516,6 +516,10 @@ paths:
       x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Instance"}
       responses:
         "200":
           description: The outcome is held, or unchanged if the run was already held.
@@ -533,6 +537,10 @@ paths:
       x-right: operate
       parameters:
         - $ref: "#/components/parameters/runId"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Instance"}
       responses:
         "200":
           description: The outcome is released, or unchanged if the run was not held. An overdue wait has timed out, unless the cluster is held.
@@ -557,6 +565,7 @@ paths:
               type: object
               properties:
                 chosenVersion: {type: string, description: "CHANGE:VERSION. A parked run records this version when it next reaches the change."}
+                instanceId: {type: string, description: A precondition.}
       responses:
         "202":
           description: The outcome is resumed, or unchanged if the run was neither parked nor in a backoff.
@@ -1467,6 +1476,10 @@ components:
       properties:
         reason: {type: string}
         instanceId: {type: string, description: A precondition.}
+    Instance:
+      type: object
+      properties:
+        instanceId: {type: string, description: A precondition.}
     Resend:
       type: object
       required: [runId]
@@ -1862,6 +1875,7 @@ components:
       properties:
         runs: {type: array, items: {$ref: "#/components/schemas/RunSummary"}}
         nextPageToken: {type: [string, "null"]}
+        stateMachineVersion: {type: integer, description: "From 5, every action on a run takes the precondition instanceId."}
     Event:
       type: object
       required: [sequence, name, referenceId, acceptedAt]

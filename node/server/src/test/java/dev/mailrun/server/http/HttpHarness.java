@@ -85,6 +85,11 @@ final class HttpHarness implements RunService, AutoCloseable {
   }
 
   @Override
+  public int getStateMachineVersion() {
+    return 5;
+  }
+
+  @Override
   public EventLoop getLoop() {
     return loop;
   }

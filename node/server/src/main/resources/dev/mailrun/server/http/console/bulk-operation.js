@@ -30,7 +30,9 @@ export async function visitRuns({listing, rate = Infinity, signal}, handlePage) 
       nextStartTime = startTime + (1000 * page.runs.length) / rate;
       await sleep(startTime - performance.now(), stop);
       if (!stop.aborted) {
-        await handlePage(page.runs, stop);
+        const {stateMachineVersion} = page;
+        const runs = page.runs.map((run) => ({...run, stateMachineVersion}));
+        await handlePage(runs, stop);
       }
       pageToken = page.nextPageToken;
     }

@@ -18,13 +18,14 @@ import {describeQuery} from './run-filter.js';
 
 const OPEN_STATUSES = ['cancelling', 'running', 'parked'];
 const DEFAULT_RATE = 10_000;
+const INSTANCE_PRECONDITION_VERSION = 5;
 
 /** Bounds the memory of a dry run, which keeps the ID of each run. */
 const MAX_RUN_COUNT = 1_000_000;
 
 const WITH_REASON = {
   createFields: () => [createInput('Reason', 'reason')],
-  createBody: ({reason}, {instanceId}) => ({reason, instanceId}),
+  createBody: ({reason}, run) => ({reason, ...createPrecondition(run)}),
 };
 
 /** An action without `hasDryRun` is not sent in a dry run, which then only counts the runs. */
@@ -85,9 +86,14 @@ const ACTIONS = [
   statuses: OPEN_STATUSES,
   getDefaultStatuses: () => action.statuses ?? OPEN_STATUSES,
   createFields: () => [],
-  createBody: () => ({}),
+  createBody: (values, run) => createPrecondition(run),
   ...action,
 }));
+
+/** A later run may have the ID of a listed one. A cluster that is being upgraded cannot check it. */
+function createPrecondition({instanceId, stateMachineVersion}) {
+  return stateMachineVersion >= INSTANCE_PRECONDITION_VERSION ? {instanceId} : {};
+}
 
 /** Returns a button for each action that applies to the status in `query`. */
 export function createBulkActions(query, reload) {
