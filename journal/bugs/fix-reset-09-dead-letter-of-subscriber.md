@@ -21,7 +21,7 @@ it exists. The record summarizes their events in two lists of at most 16 ranges 
 
 **Cost.** A key with a long-lived subscriber keeps all IDs that it has sent there, and renews each once per retention. An ID can outlast
 its last subscriber by about three retentions. Subscribers that left under 0.4.0 are unknown. A re-sent dead letter is a new event of its
-target, with another reference ID, so the key does not follow it there.
+target, with another reference ID, so the key does not follow it there, and [its sender does](key-forgets-resent-dead-letter.md).
 
 **Test.** `KeyRetentionTest`: `referenceIdLastsAsLongAsTheDeadLetterOfASubscriber`, `referenceIdLastsUntilItsSubscriberIsPurged` and
 `formerSubscribersKeepOnlyTheReferenceIdsOfTheirOwnEvents`.

@@ -215,6 +215,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a re-sent event of a key keeps its sender while it may be a dead letter. */
+  default boolean watchesResentEvents() {
+    return true;
+  }
+
   /** Returns whether a key keeps the reference IDs of a holder until that run is purged. */
   default boolean keepsReferencesWithHolders() {
     return true;

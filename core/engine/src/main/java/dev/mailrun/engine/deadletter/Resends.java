@@ -144,6 +144,7 @@ public final class Resends {
     if (answer.getCode() == RESULT_CODE_ACCEPTED || answer.getCode() == RESULT_CODE_DUPLICATE) {
       recorded.setCode(RESULT_CODE_ACCEPTED);
       record.setResentAt(context.now());
+      ResendWatches.addWatch(run, sequence, letter, context);
       DeadLetters.markAcknowledged(run, sequence, letter, context);
     } else if (answer.getCode() == RESULT_CODE_UNKNOWN) {
       recorded.setPermanent(true);

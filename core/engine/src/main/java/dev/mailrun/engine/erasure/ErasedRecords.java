@@ -58,6 +58,7 @@ final class ErasedRecords {
           RunRecord.HAS_VERSION_1_DEAD_LETTERS_FIELD_NUMBER,
           RunRecord.VERSION_1_END_TIME_FIELD_NUMBER,
           RunRecord.RESENT_AT_FIELD_NUMBER,
+          RunRecord.WATCHED_RESEND_SEQUENCE_FIELD_NUMBER,
           RunRecord.ACKNOWLEDGED_AT_FIELD_NUMBER,
           RunRecord.COMPLETED_DELIVERY_COUNT_FIELD_NUMBER,
           RunRecord.COMPLETED_RESEND_COUNT_FIELD_NUMBER,
@@ -144,6 +145,9 @@ final class ErasedRecords {
           .setTargetRunId(resend.getTargetRunId())
           .setRequestToken(resend.getRequestToken())
           .setAnswer(resend.getAnswer().toBuilder().clearMessage());
+      if (resend.hasPreviousWatchedSequence()) {
+        erased.getResendBuilder().setPreviousWatchedSequence(resend.getPreviousWatchedSequence());
+      }
     }
     return erased;
   }

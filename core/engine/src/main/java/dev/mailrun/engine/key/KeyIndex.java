@@ -1,5 +1,6 @@
 package dev.mailrun.engine.key;
 
+import dev.mailrun.engine.deadletter.ResendWatches;
 import dev.mailrun.engine.format.KeyRecordOrBuilder;
 import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.index.RunIndex;
@@ -52,7 +53,8 @@ public final class KeyIndex implements RunIndex.ByDueTime {
     RunRecord.Builder record = key.record;
     if (record.getKeyRecordOrBuilder().hasHolder()
         || key.hasKeyItems()
-        || record.getDeadLetterCount() > 0) {
+        || record.getDeadLetterCount() > 0
+        || ResendWatches.hasWatch(key)) {
       return Long.MAX_VALUE;
     }
     return Math.max(record.getKeyRecordOrBuilder().getKeptUntil(), KeyRecords.IMMEDIATELY);

@@ -2,6 +2,7 @@ package dev.mailrun.engine.key;
 
 import com.google.protobuf.ByteString;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.ResendWatches;
 import dev.mailrun.engine.format.KeyReceiver;
 import dev.mailrun.engine.format.KeyRecord;
 import dev.mailrun.engine.format.KeyRecordOrBuilder;
@@ -238,7 +239,7 @@ public final class KeyReferences {
   /** Returns whether the event of {@code referenceId} is queued, or may be an open dead letter. */
   private static boolean mayHaveEvent(Run key, String referenceId) {
     KeyRecordOrBuilder state = key.record.getKeyRecordOrBuilder();
-    boolean hasDeadLetters = key.record.getDeadLetterCount() > 0;
+    boolean hasDeadLetters = key.record.getDeadLetterCount() > 0 || ResendWatches.hasWatch(key);
     KeyReference reference =
         hasDeadLetters || state.getFirstEvent() < state.getEndEvent()
             ? findReference(key, referenceId)

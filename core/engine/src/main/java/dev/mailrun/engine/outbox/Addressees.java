@@ -5,6 +5,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.ResendWatches;
 import dev.mailrun.engine.format.Addressee;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.engine.record.RunResults;
@@ -35,10 +36,13 @@ public final class Addressees {
       return Results.toQueryResult(
           Results.create(RESULT_CODE_UNAVAILABLE, "The receiver's partition is being upgraded"));
     }
-    return QueryResult.newBuilder()
-        .setCode(RESULT_CODE_OK)
-        .setReceiver(run == null ? RunResults.RUN_NOT_FOUND : describeReceiver(run, lookup))
-        .build();
+    CommandResult receiver = RunResults.RUN_NOT_FOUND;
+    if (run != null && !lookup.hasUnresolvedSequence()) {
+      receiver = describeReceiver(run, lookup);
+    } else if (run != null && ResendWatches.isUnresolved(run, lookup)) {
+      receiver = RunResults.OK;
+    }
+    return QueryResult.newBuilder().setCode(RESULT_CODE_OK).setReceiver(receiver).build();
   }
 
   /**

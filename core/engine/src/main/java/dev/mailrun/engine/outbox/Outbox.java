@@ -10,6 +10,7 @@ import dev.mailrun.engine.build.RestoredVersions;
 import dev.mailrun.engine.child.ChildStops;
 import dev.mailrun.engine.context.DeliveryRules;
 import dev.mailrun.engine.context.LogContext;
+import dev.mailrun.engine.deadletter.ResendWatches;
 import dev.mailrun.engine.deadletter.Resends;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.erasure.Erasures;
@@ -105,6 +106,10 @@ public final class Outbox {
           true,
           null);
     }
+    if (!hasDerivedMessage(run) && ResendWatches.isCheckFirst(run)) {
+      return new Delivery(
+          run.record.getInstanceId(), Resends.getDeliveryId(run), ResendWatches.buildLookup(run));
+    }
     if (!hasDerivedMessage(run)) {
       Command resend = Resends.buildCommand(run, context);
       return resend.getSend().hasStart() || !context.deliveries().bindsSends()
@@ -160,6 +165,10 @@ public final class Outbox {
     boolean isPending = isResend || (hasDerivedMessage(run) && deliveryId == getDeliveryId(run));
     if (!isPending || completion.getInstanceId() != record.getInstanceId()) {
       return ALREADY_COMPLETED;
+    }
+    if (isResend && ResendWatches.isCheckFirst(run)) {
+      ResendWatches.completeCheck(run, completion.getReceiver(), context);
+      return RunResults.OK;
     }
     if (!isResend && KeyMessages.isFirst(run)) {
       if (!KeyMessages.completeStep(run, completion, context)) {

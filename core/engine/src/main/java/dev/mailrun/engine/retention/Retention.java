@@ -7,6 +7,7 @@ import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.deadletter.DeadLetters;
 import dev.mailrun.engine.deadletter.LastReads;
 import dev.mailrun.engine.deadletter.ReadSearches;
+import dev.mailrun.engine.deadletter.ResendWatches;
 import dev.mailrun.engine.deadletter.UnreadEvents;
 import dev.mailrun.engine.erasure.Erasures;
 import dev.mailrun.engine.format.RunRecord;
@@ -49,7 +50,7 @@ public final class Retention {
             : Math.min(
                 Math.min(computeExpiryTime(run, context), Replies.getRemovalTime(run)),
                 Archiver.computeArchiveTime(run, context));
-    setPurgeTime(run, purgeAt);
+    setPurgeTime(run, Math.min(purgeAt, ResendWatches.computeCheckTime(run, context)));
   }
 
   static void setPurgeTime(Run run, long purgeTime) {
@@ -62,7 +63,8 @@ public final class Retention {
 
   /** Returns whether the retention has become shorter since the last change of {@code run}. */
   static boolean isExpiryScheduledLate(Run run, LogContext context) {
-    return computeExpiryTime(run, context) < getPurgeTime(run);
+    return Math.min(computeExpiryTime(run, context), ResendWatches.computeCheckTime(run, context))
+        < getPurgeTime(run);
   }
 
   static long getPurgeTime(Run run) {
@@ -110,6 +112,7 @@ public final class Retention {
    * remains to be deleted.
    */
   static boolean purgeRun(Run run, long now, LogContext context) {
+    ResendWatches.beginDueCheck(run, now, context);
     if (context.rules().deletesSmallRunsAtOnce()
         && run.hasOnlyRecordKey()
         && now >= computeExpiryTime(run, true, context)) {
@@ -207,7 +210,7 @@ public final class Retention {
       return context.computeExpiryTime(
           record.getClosedAt(), ArchiveLedger.getHistoryRetentionMillis(context.policy()));
     }
-    return record.getDeadLetterCount() > 0
+    return record.getDeadLetterCount() > 0 || ResendWatches.hasWatch(run)
         ? Long.MAX_VALUE
         : computeRunExpiryTime(
             run,

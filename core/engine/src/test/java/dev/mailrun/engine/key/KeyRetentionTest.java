@@ -7,6 +7,7 @@ import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_CLAIM;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_RELEASE;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_SUBSCRIBE;
+import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_DECODE_FAILURE;
 import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_REPLY;
 import static dev.mailrun.protocol.ReplyState.REPLY_STATE_EXPIRED;
 import static dev.mailrun.protocol.ReplyState.REPLY_STATE_NONE;
@@ -18,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
 import dev.mailrun.engine.outbox.Delivery;
+import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.EraseRun;
@@ -29,7 +31,6 @@ import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReplyState;
 import dev.mailrun.protocol.ResendDeadLetter;
 import dev.mailrun.protocol.Slots;
-import dev.mailrun.testing.ExpectedToFail;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,26 +102,93 @@ class KeyRetentionTest extends KeyTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/bugs/key-forgets-resent-dead-letter.md",
-      messagePattern = "answer to the repeat.*\"ACCEPTED second 1\"")
   void referenceIdLastsWhileItsResentEventIsADeadLetterOfTheTarget() {
     TestRun target = partition.startRun("target");
     TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
     send("a", false);
     holder.complete();
     finish(holder);
-    holder.resend(
-        ResendDeadLetter.newBuilder().setSequence(1).setTargetRunId("target").setRequestToken(1));
-    finish(holder);
+    resend(holder, 1, "target");
+    passRetentions(2);
     target.complete();
-    assertThat(target.describe().getDeadLetterCount()).isEqualTo(1);
     assertFirstHasEvent();
-    IntStream.range(0, 4).forEach(index -> advanceTime(RETENTION_MILLIS));
+    passRetentions(4);
     startMember("second", KEY_OPERATION_CLAIM);
 
     assertThat(target.describe().getDeadLetterCount()).isEqualTo(1);
-    assertThat(send("a", false)).as("the answer to the repeat").startsWith("DUPLICATE");
+    assertFirstHasEvent();
+
+    target.acknowledge(1);
+    passRetentions(3);
+    assertThat(send("a", false)).isEqualTo("ACCEPTED second 1");
+  }
+
+  @Test
+  void referenceIdLastsWhileALetterOfTheKeyIsResentTwice() {
+    TestRun target = partition.startRun("target");
+    TestRun lastTarget = partition.startRun("last-target");
+    send("a", true);
+    advanceTime(BUFFER_TIMEOUT_MILLIS);
+    resend(partition.getRun(RECORD_ID), 1, "target");
+    target.complete();
+    resend(target, 1, "last-target");
+    lastTarget.complete();
+    passRetentions(4);
+
+    assertThat(send("a", true)).startsWith("DUPLICATE");
+
+    lastTarget.acknowledge(1);
+    passRetentions(5);
+    assertThat(partition.findDueRunIds(Table.OUTBOX)).isEmpty();
+    assertThat(send("a", true)).isEqualTo("QUEUED");
+  }
+
+  @Test
+  void runsThatHaveResentEventsToEachOtherExpire() {
+    TestRun other = partition.startRun("other");
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    send("a", false);
+    holder.openWait(createWait("scan"));
+    var error = MarkerEntry.newBuilder().setKind(MARKER_KIND_DECODE_FAILURE).setValue(1);
+    holder.commit(createCommit(HistoryEntry.newBuilder().setMarker(error).build()));
+    resend(holder, 1, "other");
+    other.complete();
+    resend(other, 1, "first");
+    holder.complete();
+    finish(holder);
+    holder.acknowledge(2);
+    run.complete();
+
+    passRetentions(5);
+
+    assertThat(partition.exportRows()).isEmpty();
+  }
+
+  private void resend(TestRun source, long sequence, String targetRunId) {
+    source.resend(
+        ResendDeadLetter.newBuilder()
+            .setSequence(sequence)
+            .setTargetRunId(targetRunId)
+            .setForce(true)
+            .setRequestToken(1));
+    serveOutboxes();
+  }
+
+  private void passRetentions(int retentionCount) {
+    for (int count = 0; count < retentionCount; count++) {
+      advanceTime(RETENTION_MILLIS);
+      serveOutboxes();
+      advanceTime(0);
+    }
+  }
+
+  private void serveOutboxes() {
+    for (String runId : partition.findDueRunIds(Table.OUTBOX)) {
+      TestRun sender = partition.getRun(runId);
+      while (sender.peekDelivery() != null) {
+        step(sender);
+      }
+    }
   }
 
   @Test

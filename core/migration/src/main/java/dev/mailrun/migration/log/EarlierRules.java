@@ -190,6 +190,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean watchesResentEvents() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean keepsReferencesWithHolders() {
     return version >= 5;
   }
