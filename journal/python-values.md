@@ -32,7 +32,7 @@ and an exception named `Cancelled`. The new worker completed it with the same va
 | **Each commit of a strict host has a flag, and the run records since which position all had it** | Chosen. Any other commit clears the position, so a mixed fleet parks nothing |
 
 A replay is lenient only before `CodecRecord.strict_host_position`. That also ends the other lenient rules there. The two cases remain equal for events that were read before the last commit of a worker of 0.4.0,
-or below state machine version 5. The cost is 3 bytes in each commit of a Python worker.
+or below state machine version 5. One case of `test_deploy_that_breaks_a_union_member_parks_the_replay` is expected to fail for that. The cost is 3 bytes in each commit of a Python worker.
 A commit [lacks the flag](bugs/python-limit-parks-run-after-upgrade.md) if its execution was lenient at its position.
 
 **Where the SDKs differ.** The first version of the shared cases expected both to refuse a `Decimal`, an enum or a time in an untyped field of a value for another run. Java sends those, and

@@ -40,7 +40,7 @@ At first a value derived from the task's generation, which counts resets. So [a 
 | **Count the resets of the generation that discard a draw, and derive the seed from the count** | Chosen. Other resets change nothing, and neither does any reset of an earlier generation |
 
 One case remains, and no rule that gives new values can remove it. After the backup, a run draws `a`, a reset discards it, and the run draws `b`. The restored run has the same state as the original
-before `a`, so it draws `a`. It gets `b` only if the operator repeats the reset.
+before `a`, so it draws `a`. It gets `b` only if the operator repeats the reset. `RestoredRandomValueTest.restoredRunDrawsTheValuesThatFollowedALaterReset` is expected to fail.
 
 A fork keeps the secret, so it draws the values of its original, as it uses the same idempotency keys.
 

@@ -11,7 +11,7 @@
 | `try { payload } finally { notify(done) }` | Take the step as executed |
 | `try { payload; notify(paid) } catch (e) { notify(invalid); throw e; }` | Execute it again |
 
-**Fix:** A replay that ignores the marker would skip `notify(paid)`, so the deploy alone still does not resume the run. Its failure now names a reset to the error, which accepts a parked run, withdraws the dead letter, and asks for force.
+**Fix:** A replay that ignores the marker would skip `notify(paid)`, so the deploy alone still does not resume the run. Its failure now names a reset to the error, which accepts a parked run, withdraws the dead letter, and has the `--force` that the step needs.
 
 **Test:** `StepReplayTest.resetLetsFixedCodeDecodeAnEventWhoseErrorHasPassedAStepInFinally`. The test of a resumption without an operator is still expected to fail.
 

@@ -9,7 +9,7 @@ accepted a repeat of the event, although the target still listed it as a dead le
 know the target of a re-send.
 
 **Fix.** The run or key that has re-sent the event stays until the target has closed and resolved it (`ResendWatches`), and the key's rule is unchanged.
-Once per retention its outbox asks the target. A target that re-sends the event again stays in the same way.
+Once per retention its outbox asks the target. A target that re-sends the event again stays in the same way, and so does a run that forwards it to a follow-up run, which had the same bug.
 
 | Rejected option | Drawback |
 |---|---|
@@ -18,6 +18,6 @@ Once per retention its outbox asks the target. A target that re-sends the event 
 | Stay while the target exists | Two runs that have re-sent to each other stay for ever |
 
 **Cost.** Such a run is not archived, and keeps its ID for as long as the target is open, plus up to one retention. The same holds for a run that re-sends an event a second
-time, whether or not it came from a key. Re-sends under 0.4.0 are not watched. Nor is an event that was forwarded to a follow-up run and became a dead letter there.
+time, whether or not it came from a key. Re-sends and forwards under 0.4.0 are not watched.
 
-**Test.** `KeyRetentionTest`: `referenceIdLastsWhileItsResentEventIsADeadLetterOfTheTarget`, `referenceIdLastsWhileALetterOfTheKeyIsResentTwice` and `runsThatHaveResentEventsToEachOtherExpire`.
+**Test.** `KeyRetentionTest`: `referenceIdLastsWhileItsResentEventIsADeadLetterOfTheTarget`, `referenceIdLastsWhileALetterOfTheKeyIsResentTwice`, `referenceIdLastsWhileItsForwardedEventIsADeadLetter` and `runsThatHaveResentEventsToEachOtherExpire`.

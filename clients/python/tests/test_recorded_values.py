@@ -229,9 +229,21 @@ def test_closed_mailbox_spans_several_frames(client: Client, run_id: str) -> Non
         assert client.await_result(run_id, list, timeout=TIMEOUT) == list(range(1, 1002))
 
 
-@pytest.mark.parametrize("follows_earlier_worker", [False, True])
+@pytest.mark.parametrize(
+    "earlier_worker_progress",
+    [
+        "none",
+        "opened the wait",
+        pytest.param(
+            "read the event",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/python-values.md"
+            ),
+        ),
+    ],
+)
 def test_deploy_that_breaks_a_union_member_parks_the_replay(
-    client: Client, run_id: str, monkeypatch: pytest.MonkeyPatch, follows_earlier_worker: bool
+    client: Client, run_id: str, monkeypatch: pytest.MonkeyPatch, earlier_worker_progress: str
 ) -> None:
     @dataclass
     class PaidAsText:
@@ -245,14 +257,20 @@ def test_deploy_that_breaks_a_union_member_parks_the_replay(
         context.wait_for(SIGNAL)
         return type(outcome).__name__
 
-    if follows_earlier_worker:
+    def send_outcome() -> None:
+        client.send(run_id, EventKey("outcome", Paid), Paid("p", 950))
+        await_state(client, run_id, waiting_for=["signal"])
+
+    if earlier_worker_progress != "none":
         use_earlier_rules(monkeypatch)
         with start_uncached_run(client, run_id, read_outcome):
             await_state(client, run_id, waiting_for=["outcome"])
+            if earlier_worker_progress == "read the event":
+                send_outcome()
         monkeypatch.undo()
     with start_uncached_run(client, run_id, read_outcome):
-        client.send(run_id, EventKey("outcome", Paid), Paid("p", 950))
-        await_state(client, run_id, waiting_for=["signal"])
+        if earlier_worker_progress != "read the event":
+            send_outcome()
         outcome_types.append(PaidAsText | Voided)
         client.send(run_id, SIGNAL, None)
         wait_for_match(False, lambda: client.describe(run_id).status == "running")

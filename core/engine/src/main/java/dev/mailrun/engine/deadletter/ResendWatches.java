@@ -1,5 +1,6 @@
 package dev.mailrun.engine.deadletter;
 
+import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 
 import dev.mailrun.engine.context.LogContext;
@@ -15,9 +16,9 @@ import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Query;
 
 /**
- * Keeps a run or key while an event of a key that it has re-sent may be a dead letter of the
- * target. The key keeps the event's reference ID for that long, because it has the letter itself or
- * asks whether the run exists.
+ * Keeps a run or key while an event of a key that it has re-sent or forwarded may be a dead letter
+ * of the target. The key keeps the event's reference ID for that long, because it has the letter
+ * itself or asks whether the run exists.
  *
  * <p>The watched letters form a stack, which is linked through the mailbox. Once per retention the
  * outbox asks the target of the top one. A letter depends only on later re-sends of its event, so
@@ -30,16 +31,37 @@ public final class ResendWatches {
     return run.record.getWatchedResendSequence() != 0;
   }
 
-  /** Follows the acceptance of {@code letter}. One that was re-sent before may be from a key. */
+  /** Follows the acceptance of {@code letter}, whose re-send has the answer. */
   static void addWatch(Run run, long sequence, StoredEvent.Builder letter, LogContext context) {
-    String referenceId = letter.getReferenceId();
-    if (context.rules().watchesResentEvents()
-        && (run.isKey()
-            || !Keys.parseReference(referenceId).key().isEmpty()
-            || Identifiers.isResendReferenceId(referenceId))) {
+    if (needsWatch(run, letter.getReferenceId(), context)) {
       letter.getResendBuilder().setPreviousWatchedSequence(run.record.getWatchedResendSequence());
       run.record.setWatchedResendSequence(sequence);
     }
+  }
+
+  /** Precedes the completion of a forward, which the follow-up run has stored as {@code answer}. */
+  public static void addForwardWatch(
+      Run run, String followUpRunId, CommandResult answer, LogContext context) {
+    long sequence = run.record.getForwarding().getNextSequence();
+    StoredEvent.Builder event = run.mailbox.getEvent(sequence).toBuilder();
+    if (needsWatch(run, event.getReferenceId(), context)) {
+      event
+          .clearResend()
+          .getResendBuilder()
+          .setTargetRunId(followUpRunId)
+          .getAnswerBuilder()
+          .setSequence(answer.getSequence());
+      addWatch(run, sequence, event, context);
+      run.mailbox.setEvent(sequence, event);
+    }
+  }
+
+  /** An event that was re-sent before may be from a key, which its reference ID does not name. */
+  private static boolean needsWatch(Run run, String referenceId, LogContext context) {
+    return context.rules().watchesResentEvents()
+        && (run.isKey()
+            || !Keys.parseReference(referenceId).key().isEmpty()
+            || Identifiers.isResendReferenceId(referenceId));
   }
 
   /** Returns the log time of the next check, or {@link Long#MAX_VALUE}. */
@@ -47,7 +69,7 @@ public final class ResendWatches {
     return hasWatch(run)
             && (run.isClosed() || run.isKey())
             && run.record.getPendingResendsCount() == 0
-        ? context.computeExpiryTime(run.record.getResentAt())
+        ? context.computeExpiryTime(Math.max(run.record.getResentAt(), run.record.getClosedAt()))
         : Long.MAX_VALUE;
   }
 
@@ -73,13 +95,16 @@ public final class ResendWatches {
 
   public static Query buildLookup(Run run) {
     PendingResend check = run.record.getPendingResends(0);
+    long sequence = check.getRequest().getSequence();
+    StoredEvent event = run.mailbox.getEvent(sequence);
     Query.Builder lookup = Query.newBuilder().setRunId(check.getRequest().getTargetRunId());
     lookup
         .getFindReceiverBuilder()
         .setUnresolvedSequence(check.getCheckedSequence())
         .addReferenceIds(
-            Identifiers.formatResendReferenceId(
-                run.record.getInstanceId(), check.getRequest().getSequence(), ""));
+            event.getState() == EVENT_STATE_FORWARDED
+                ? event.getReferenceId()
+                : Identifiers.formatResendReferenceId(run.record.getInstanceId(), sequence, ""));
     return lookup.build();
   }
 

@@ -251,6 +251,8 @@ public final class Outbox {
     } else {
       if (answer.getCode() == RESULT_CODE_UNKNOWN) {
         UnreadEvents.markForwardUnknown(run);
+      } else if (isStored(answer)) {
+        ResendWatches.addForwardWatch(run, getFollowUpRunId(run), answer, context);
       }
       UnreadEvents.completeForward(run, isStored(answer), context);
     }

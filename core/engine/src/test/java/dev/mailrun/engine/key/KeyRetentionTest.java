@@ -144,6 +144,26 @@ class KeyRetentionTest extends KeyTestBase {
   }
 
   @Test
+  void referenceIdLastsWhileItsForwardedEventIsADeadLetter() {
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    holder.setUnreadEventPolicy("late-scans");
+    send("a", false);
+    holder.complete();
+    serveOutboxes();
+    TestRun followUp = partition.getRun(holder.describe().getFollowUpRunId());
+    followUp.complete();
+    passRetentions(4);
+    startMember("second", KEY_OPERATION_CLAIM);
+
+    assertThat(followUp.describe().getDeadLetterCount()).isEqualTo(1);
+    assertFirstHasEvent();
+
+    followUp.acknowledge(1);
+    passRetentions(3);
+    assertThat(send("a", false)).isEqualTo("ACCEPTED second 1");
+  }
+
+  @Test
   void runsThatHaveResentEventsToEachOtherExpire() {
     TestRun other = partition.startRun("other");
     TestRun holder = startMember("first", KEY_OPERATION_CLAIM);

@@ -9,6 +9,7 @@ import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.TerminalException;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -68,6 +69,22 @@ final class RestoredRandomValueTest {
 
     assertThat(drawn).hasSize(4).startsWith(original.getFirst()).endsWith(original.getLast());
     assertThat(drawn.subList(1, 3)).doesNotContainAnyElementsOf(original);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/restored-random-values.md",
+      messagePattern = "last UUID of the restored run")
+  void restoredRunDrawsTheValuesThatFollowedALaterReset() {
+    List<UUID> original =
+        drawAcrossFailure(
+            true, harness -> harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true)));
+
+    List<UUID> restored = drawAcrossFailure(false, harness -> {});
+
+    assertThat(restored.get(1))
+        .as("the last UUID of the restored run's first generation")
+        .isEqualTo(original.get(2));
   }
 
   /** Returns the distinct UUIDs from before and after a step, and from the next generation. */
