@@ -12,10 +12,12 @@ import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.IndexTimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,14 @@ public class BuildLedger {
   private static final int MAX_EXPORTED_BYTES = 2_048;
 
   private final Map<String, List<BuildRecord>> recordsByWorkflow = new LinkedHashMap<>();
+
+  /** Ascending in the order of {@link #recordsByWorkflow}. */
+  private final Map<String, Long> ordinalsByWorkflow = new HashMap<>();
+
+  private long nextOrdinal;
+
+  /** In the order of their addition. An eviction must not visit the thousands of active builds. */
+  private final List<BuildRecord> inactiveRecords = new ArrayList<>();
 
   /** A run that was runnable at this index time may have lost a task on any build. */
   private long unknownUntil;
@@ -42,7 +52,7 @@ public class BuildLedger {
 
   public BuildLedger(PartitionMetadata stored) {
 
-    stored.getBuildsList().forEach(record -> getRecords(record.getWorkflow()).add(record));
+    stored.getBuildsList().forEach(this::add);
     unknownUntil = stored.getBuildsUnknownUntil();
     isUnknownOnlyByRestore = stored.getBuildsUnknownOnlyByRestore();
 
@@ -129,22 +139,24 @@ public class BuildLedger {
         || record.getDeactivatedAt() != 0) {
       // A build that lost no task is kept only while it is among the last, which a backup names.
       long departureTime = record.getActive() ? Long.MAX_VALUE : record.getDeactivatedAt();
-      List<BuildRecord> records = getRecords(record.getWorkflow());
-      records.removeIf(
+      removeIf(
+          record.getWorkflow(),
           other -> isKeptOnlyAsLast(other) && other.getDeactivatedAt() < departureTime);
-      records.add(record);
+      add(record);
     }
     if (record.getProtocolVersion() < 2) {
       protocol1ActiveAt = Math.max(protocol1ActiveAt, record.getTaskLostAt());
       hasActiveProtocol1Build =
           listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
     }
-    if (!record.getActive()) {
-      listRecords().stream()
-          .filter(other -> !other.getActive())
-          .sorted(Comparator.comparingLong(BuildLedger::getLastUseTime).reversed())
-          .skip(MAX_INACTIVE_BUILDS)
-          .forEach(this::evictRecord);
+    if (!record.getActive() && inactiveRecords.size() > MAX_INACTIVE_BUILDS) {
+      List<BuildRecord> sorted = new ArrayList<>(inactiveRecords);
+      sorted.sort(
+          Comparator.comparingLong(BuildLedger::getLastUseTime)
+              .reversed()
+              .thenComparingLong(
+                  other -> ordinalsByWorkflow.getOrDefault(other.getWorkflow(), 0L)));
+      sorted.subList(MAX_INACTIVE_BUILDS, sorted.size()).forEach(this::evictRecord);
     }
   }
 
@@ -378,14 +390,29 @@ public class BuildLedger {
   }
 
   private List<BuildRecord> getRecords(String workflow) {
+    ordinalsByWorkflow.putIfAbsent(workflow, nextOrdinal++);
     return recordsByWorkflow.computeIfAbsent(workflow, unused -> new ArrayList<>());
   }
 
+  private void add(BuildRecord record) {
+    getRecords(record.getWorkflow()).add(record);
+    if (!record.getActive()) {
+      inactiveRecords.add(record);
+    }
+  }
+
+  private void removeIf(String workflow, Predicate<BuildRecord> predicate) {
+    if (getRecords(workflow).removeIf(predicate)) {
+      inactiveRecords.removeIf(
+          other -> other.getWorkflow().equals(workflow) && predicate.test(other));
+    }
+  }
+
   private void remove(BuildRecord build) {
-    List<BuildRecord> records = getRecords(build.getWorkflow());
-    records.removeIf(other -> isSameBuild(other, build));
-    if (records.isEmpty()) {
+    removeIf(build.getWorkflow(), other -> isSameBuild(other, build));
+    if (getRecords(build.getWorkflow()).isEmpty()) {
       recordsByWorkflow.remove(build.getWorkflow());
+      ordinalsByWorkflow.remove(build.getWorkflow());
     }
   }
 

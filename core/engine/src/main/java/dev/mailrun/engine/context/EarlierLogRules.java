@@ -163,6 +163,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether a commit ends before the closeEventAt that would exceed the run's limit. */
+  default boolean truncatesExcessDeadlines() {
+    return true;
+  }
+
   /** Returns whether a run counts the resets that discard a random value. */
   default boolean countsDiscardedDraws() {
     return true;

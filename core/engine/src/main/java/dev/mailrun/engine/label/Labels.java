@@ -1,7 +1,6 @@
 package dev.mailrun.engine.label;
 
 import dev.mailrun.engine.record.Run;
-import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.LabelChanges;
 import dev.mailrun.protocol.LabelTexts;
@@ -50,20 +49,6 @@ public final class Labels {
     changes.getRemovedNamesList().forEach(valuesByName::remove);
     valuesByName.putAll(LabelTexts.toMap(changes.getLabelsList()));
     return valuesByName;
-  }
-
-  /**
-   * Returns the part of {@code commit} that precedes its label changes. It has all step results, so
-   * no step is repeated, and a later task makes the changes again.
-   */
-  public static CommitTask truncateCommit(CommitTask commit) {
-    return commit.toBuilder()
-        .clearLabelChanges()
-        .clearEnd()
-        .clearStartsStep()
-        .clearEntries()
-        .addAllEntries(commit.getEntriesList().subList(0, commit.getLabelChanges().getEntryIndex()))
-        .build();
   }
 
   private static void storeLabels(Run run, SortedMap<String, String> valuesByName) {

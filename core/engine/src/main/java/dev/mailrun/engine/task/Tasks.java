@@ -166,8 +166,31 @@ public final class Tasks {
     run.record.clearHasReplacedFailure();
     Failure labelFailure =
         commit.hasLabelChanges() ? Labels.checkChanges(run, commit.getLabelChanges()) : null;
-    return applyCommit(
-        run, labelFailure == null ? commit : Labels.truncateCommit(commit), labelFailure, context);
+    CommitTask labelled =
+        labelFailure == null
+            ? commit
+            : truncateCommit(commit, commit.getLabelChanges().getEntryIndex());
+    Markers.Excess excess = Markers.findExcess(run, labelled, context);
+    return excess == null
+        ? applyCommit(run, labelled, labelFailure, context)
+        : applyCommit(run, truncateCommit(labelled, excess.entryCount()), excess.cause(), context);
+  }
+
+  /**
+   * Returns the part of {@code commit} before a call that exceeds a limit. It has all step results,
+   * so no step is repeated, and a later task makes the other calls again.
+   */
+  private static CommitTask truncateCommit(CommitTask commit, int entryCount) {
+    CommitTask.Builder truncated = commit.toBuilder();
+    if (commit.getLabelChanges().getEntryIndex() >= entryCount) {
+      truncated.clearLabelChanges();
+    }
+    return truncated
+        .clearEnd()
+        .clearStartsStep()
+        .clearEntries()
+        .addAllEntries(commit.getEntriesList().subList(0, entryCount))
+        .build();
   }
 
   /** Parks the run after {@code commit} if there is a {@code failure}. */

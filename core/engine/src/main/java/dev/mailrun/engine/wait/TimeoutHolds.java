@@ -33,7 +33,7 @@ public final class TimeoutHolds {
     return isRunHeld(run, context) && wait.getNamesCount() > 0;
   }
 
-  static boolean isRunHeld(Run run, LogContext context) {
+  public static boolean isRunHeld(Run run, LogContext context) {
     return context.policy().getTimeoutsHeld() || run.record.getTimeoutsHeld();
   }
 

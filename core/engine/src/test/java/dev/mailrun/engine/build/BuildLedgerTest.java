@@ -12,6 +12,8 @@ import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.SourceBuild;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,35 @@ class BuildLedgerTest {
     assertThat(ledger.listRecords()).hasSize(BuildLedger.MAX_INACTIVE_BUILDS);
     assertThat(ledger.findEarlierBuilds(current, 1).getChangeIdsList()).isEmpty();
     assertThat(ledger.findEarlierBuilds(current, 2).getChangeIdsList()).containsExactly("a");
+  }
+
+  @Test
+  void deactivationVisitsOnlyInactiveBuildsAndEvictsTheLastWorkflowsOfATie() {
+    var listingCount = new AtomicInteger();
+    var counting =
+        new BuildLedger(PartitionMetadata.getDefaultInstance()) {
+          @Override
+          public List<BuildRecord> listRecords() {
+            listingCount.incrementAndGet();
+            return super.listRecords();
+          }
+        };
+    List<String> workflows = IntStream.range(0, 200).mapToObj(index -> "w" + index).toList();
+    for (String workflow : workflows) {
+      counting.update(createBuild("old", 100).setWorkflow(workflow).setActive(true).build());
+      counting.update(createBuild("new", 0).setWorkflow(workflow).setActive(true).build());
+    }
+    listingCount.set(0);
+
+    for (String workflow : workflows.reversed()) {
+      counting.update(createBuild("old", 100).setWorkflow(workflow).setDeactivatedAt(200).build());
+    }
+
+    assertThat(listingCount).hasValue(0);
+    assertThat(counting.listRecords())
+        .filteredOn(record -> !record.getActive())
+        .extracting(BuildRecord::getWorkflow)
+        .isEqualTo(workflows.subList(0, BuildLedger.MAX_INACTIVE_BUILDS));
   }
 
   @Test

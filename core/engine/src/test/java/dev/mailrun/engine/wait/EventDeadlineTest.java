@@ -15,6 +15,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.ResetRun;
@@ -242,6 +243,34 @@ class EventDeadlineTest extends EngineTestBase {
     run.complete();
 
     assertThat(run.getDueTime(Table.TIMERS)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitEndsWithTheDeadlineThatExceedsTheLimit(boolean isPartial) {
+    CommitTask.Builder commit = createCommit().setPartial(isPartial);
+    IntStream.range(0, 2_000)
+        .forEach(index -> commit.addEntries(createClosing("n" + index, DEADLINE)));
+
+    assertThat(run.commit(commit).getTaskContinues()).isFalse();
+
+    assertThat(run.describe().getFailure().getMessage()).contains("257 names");
+    assertThat(run.describe().getHistoryLength()).isEqualTo(257);
+  }
+
+  @Test
+  void namesThatRepeatOrCloseAtOnceDoNotCountTowardTheLimit() {
+    CommitTask.Builder commit = createCommit();
+    for (int index = 0; index < 300; index++) {
+      commit.addEntries(createClosing("repeated", DEADLINE + index));
+      commit.addEntries(createClosing("n" + index, DEADLINE));
+      commit.addEntries(createClosing("n" + index, 1));
+      commit.addEntries(createClosing("n" + index, DEADLINE));
+    }
+
+    assertThat(run.commit(commit).getTaskContinues()).isTrue();
+
+    assertThat(run.describe().getHistoryLength()).isEqualTo(1_200);
   }
 
   @Test

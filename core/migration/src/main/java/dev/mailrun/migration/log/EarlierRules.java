@@ -139,6 +139,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean truncatesExcessDeadlines() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean scrubsKeysAtErasure() {
     return version >= 5;
   }

@@ -12,6 +12,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.transport.DeadlineTimer;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,7 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain BatchedReads batch} of them in flight, and the scheduler charges that for its cost.
  */
 public final class CommandPacer implements Leadership.Service {
-  /**
-   * A client assumes that an attempt is applied soon after its arrival, or never. So a command is
-   * refused if its read has not begun after this long, or has not ended after twice as long.
-   */
+  /** Most commands are then refused before their timeout, at which their outcome is unknown. */
   private static final long MAX_QUEUED_NANOS = SECONDS.toNanos(1);
 
   /** The client repeats the command. After OVERLOADED, it would also refuse sends. */
@@ -37,14 +35,19 @@ public final class CommandPacer implements Leadership.Service {
   private final class HeldCommand extends BatchedReads.Request {
     final Command command;
     final Consumer<CommandResult> callback;
-    final long arrivalNanos;
+    final OptionalLong expiryNanos;
+    final long arrivalNanos = context.loop().getNanoTime();
+    final RecordWindow.Charge charge = window.new Charge();
 
     HeldCommand(
-        RunHandle run, Command command, Consumer<CommandResult> callback, long arrivalNanos) {
+        RunHandle run,
+        Command command,
+        Consumer<CommandResult> callback,
+        OptionalLong expiryNanos) {
       super(run);
       this.command = command;
       this.callback = callback;
-      this.arrivalNanos = arrivalNanos;
+      this.expiryNanos = expiryNanos;
     }
 
     @Override
@@ -55,12 +58,15 @@ public final class CommandPacer implements Leadership.Service {
     void complete(CommandResult result) {
       run.setCompletedPrefetch(command, null);
       run.unpin();
+      charge.releaseRuns();
       callback.accept(result);
     }
   }
 
   private final Leadership leadership;
   private final PartitionContext context;
+  private final CommandRunLoader runLoader;
+  private final RecordWindow window;
   private final BatchedReads<HeldCommand> queue;
   private final Scheduler.Flow flow =
       new Scheduler.Flow(Scheduler.WorkClass.PACED_COMMAND, this::startBatch);
@@ -72,6 +78,8 @@ public final class CommandPacer implements Leadership.Service {
   CommandPacer(Leadership leadership) {
     this.leadership = leadership;
     context = leadership.getContext();
+    runLoader = new CommandRunLoader(leadership);
+    window = new RecordWindow(context);
     queue = new BatchedReads<>(context, ReadBudget.Purpose.PACED_WORK, context.searchExecutor());
     expiryTimer = new DeadlineTimer(context.loop(), this::refuseExpired);
   }
@@ -85,35 +93,47 @@ public final class CommandPacer implements Leadership.Service {
   /**
    * Proposes a valid command that {@link #isPaced}.
    *
+   * @param expiryNanos the time on the loop's clock from which the command is not proposed
    * @param releaseAdmission runs once, not after {@code callback}. A held command needs no
    *     admission, and would take that of a send for as long as it waits
    */
   public void submitCommand(
-      Command command, Runnable releaseAdmission, Consumer<CommandResult> callback) {
-    long arrivalNanos = context.loop().getNanoTime();
-    leadership.loadRunWithoutLinger(
+      Command command,
+      OptionalLong expiryNanos,
+      Runnable releaseAdmission,
+      Consumer<CommandResult> callback) {
+    Consumer<CommandResult> releaseAndAnswer =
+        result -> {
+          releaseAdmission.run();
+          callback.accept(result);
+        };
+    if (runLoader.isOverloaded()) {
+      releaseAndAnswer.accept(NodeResults.OVERLOADED);
+      return;
+    }
+    runLoader.loadRun(
         command.getRunId(),
         run -> {
-          var held = new HeldCommand(run, command, callback, arrivalNanos);
-          if (leadership.isActive() && !held.isCheap()) {
+          var held = new HeldCommand(run, command, callback, expiryNanos);
+          if (held.isCheap()) {
+            proposeCommand(held, releaseAndAnswer);
+            run.unpin();
+          } else {
             releaseAdmission.run();
             holdCommand(held);
-          } else {
-            leadership.submit(
-                command,
-                result -> {
-                  releaseAdmission.run();
-                  callback.accept(result);
-                });
-            run.unpin();
           }
-        });
+        },
+        releaseAndAnswer);
   }
 
   private void holdCommand(HeldCommand held) {
-    if (queue.getRequestCount() >= context.limits().queueCapacity()) {
+    if (queue.getRequestCount() >= context.limits().queueCapacity()
+        || (held.run.hasOnePin() && !window.hasRoom())) {
       held.complete(QUEUE_IS_LONG);
       return;
+    }
+    if (held.run.hasOnePin()) {
+      held.charge.addRun(held.run);
     }
     queue.addRequest(held);
     scheduleExpiry();
@@ -133,6 +153,7 @@ public final class CommandPacer implements Leadership.Service {
   @Override
   public void onEnd() {
     expiryTimer.cancel();
+    runLoader.refuseLoads(NodeResults.NOT_LEADER);
     refuseCommands(_ -> true, NodeResults.NOT_LEADER);
   }
 
@@ -160,12 +181,8 @@ public final class CommandPacer implements Leadership.Service {
             held.complete(result);
             completePart(batch);
           };
-      if (getHeldNanos(held) > 2 * MAX_QUEUED_NANOS) {
-        onResult.accept(QUEUE_IS_LONG);
-      } else {
-        held.run.setCompletedPrefetch(held.command, held.prefetch);
-        leadership.submit(held.command, onResult);
-      }
+      held.run.setCompletedPrefetch(held.command, held.prefetch);
+      proposeCommand(held, onResult);
     }
     completePart(batch);
     // The commands that did not fit into the batch are queued again.
@@ -173,6 +190,16 @@ public final class CommandPacer implements Leadership.Service {
       scheduleExpiry();
     } else {
       onEnd();
+    }
+  }
+
+  /** After its expiry, a command could take effect behind its client's next one. */
+  private void proposeCommand(HeldCommand held, Consumer<CommandResult> callback) {
+    if (held.expiryNanos.isPresent()
+        && context.loop().getNanoTime() - held.expiryNanos.getAsLong() >= 0) {
+      callback.accept(QUEUE_IS_LONG);
+    } else {
+      leadership.submit(held.command, callback);
     }
   }
 

@@ -43,7 +43,7 @@ final class RecordWindow {
     return !chargesWithLoads.isEmpty();
   }
 
-  /** The records of one log entry. */
+  /** The records of one log entry, or of one held command. */
   final class Charge {
     private final List<RunHandle> unloadedRuns = new ArrayList<>();
     private long sizeBytes;

@@ -174,7 +174,7 @@ public final class RequestHandler {
 
     Command marked = setDoubt(setTokenName(session, command), request.getDoubtMs());
     marked = Confinement.restrictCommand(session.getPrefix(command), marked);
-    return submitToLeader(session, leadership, marked, request.hasDoubtMs(), callback);
+    return submitToLeader(session, leadership, marked, request, callback);
   }
 
   private static Command setDoubt(Command command, long doubtMillis) {
@@ -204,7 +204,7 @@ public final class RequestHandler {
       ClientSession session,
       Leadership leadership,
       Command command,
-      boolean isInDoubt,
+      Request request,
       Consumer<CommandResult> callback) {
     Command.KindCase kind = command.getKindCase();
     int sizeBytes = command.getSerializedSize();
@@ -215,7 +215,7 @@ public final class RequestHandler {
     CommandResult refusal =
         handler.addsData(command) && !leadership.getReplica().hasDiskSpace()
             ? NodeResults.DISK_FULL
-            : admission.admitCommand(account, command, isInDoubt);
+            : admission.admitCommand(account, command, request.hasDoubtMs());
     if (refusal != null) {
       if (refusal.getCode() == ResultCode.RESULT_CODE_OVERLOADED) {
         partitions.recordOverload();
@@ -252,7 +252,11 @@ public final class RequestHandler {
     if (isPaced) {
       leadership
           .getPacer()
-          .submitCommand(command, () -> admission.releaseCommand(account, sizeBytes), onResult);
+          .submitCommand(
+              command,
+              session.getExpiryNanos(request),
+              () -> admission.releaseCommand(account, sizeBytes),
+              onResult);
     } else {
       leadership.submit(command, onResult);
     }

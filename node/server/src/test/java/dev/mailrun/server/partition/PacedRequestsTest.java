@@ -21,6 +21,7 @@ import dev.mailrun.protocol.ResultCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -116,7 +117,7 @@ class PacedRequestsTest {
   }
 
   @Test
-  void commandIsRefusedIfItsReadEndsLate() {
+  void commandIsRefusedIfItsReadEndsAfterItsExpiry() {
     failRuns(1, STEP_COUNT, LARGE_RESULT_BYTES);
     harness.searchExecutor = read -> harness.loop.schedule(3_000_000_000L, read);
 
@@ -125,6 +126,18 @@ class PacedRequestsTest {
 
     assertThat(codes).containsExactly(RESULT_CODE_UNAVAILABLE);
     assertThat(harness.appliedCommands).noneMatch(Command::hasReset);
+  }
+
+  @Test
+  void fewRunsAreLoadedAtOnceAndTheEndOfTheLeadershipAnswersTheirCommands() {
+    for (int index = 0; index < 100; index++) {
+      submitCommand("absent-" + index, DRY_RUN);
+    }
+    assertThat(harness.getPinnedRunCount()).isEqualTo(16);
+
+    harness.reelect();
+
+    assertThat(codes).hasSize(100).containsOnly(RESULT_CODE_NOT_LEADER);
   }
 
   @ParameterizedTest
@@ -198,6 +211,7 @@ class PacedRequestsTest {
         .getPacer()
         .submitCommand(
             command.clone().setRunId(runId).build(),
+            OptionalLong.of(harness.loop.getNanoTime() + 2_000_000_000L),
             () -> releaseCount++,
             result -> codes.add(result.getCode()));
   }
