@@ -149,14 +149,15 @@ public class BuildLedger {
       hasActiveProtocol1Build =
           listRecords().stream().anyMatch(BuildLedger::isActiveProtocol1Build);
     }
-    if (!record.getActive() && inactiveRecords.size() > MAX_INACTIVE_BUILDS) {
-      List<BuildRecord> sorted = new ArrayList<>(inactiveRecords);
-      sorted.sort(
-          Comparator.comparingLong(BuildLedger::getLastUseTime)
-              .reversed()
-              .thenComparingLong(
-                  other -> ordinalsByWorkflow.getOrDefault(other.getWorkflow(), 0L)));
-      sorted.subList(MAX_INACTIVE_BUILDS, sorted.size()).forEach(this::evictRecord);
+    if (!record.getActive()) {
+      List.copyOf(inactiveRecords).stream()
+          .sorted(
+              Comparator.comparingLong(BuildLedger::getLastUseTime)
+                  .reversed()
+                  .thenComparingLong(
+                      other -> ordinalsByWorkflow.getOrDefault(other.getWorkflow(), 0L)))
+          .skip(MAX_INACTIVE_BUILDS)
+          .forEach(this::evictRecord);
     }
   }
 

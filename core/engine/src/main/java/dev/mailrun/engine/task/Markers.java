@@ -68,8 +68,8 @@ final class Markers {
    */
   static @Nullable Excess findExcess(Run run, CommitTask commit, LogContext context) {
     StoredEventDeadlinesOrBuilder state = run.record.getEventDeadlinesOrBuilder();
-    if (state.getDeadlinesCount() + commit.getEntriesCount() <= MAX_EVENT_DEADLINES
-        || !context.rules().truncatesExcessDeadlines()) {
+    if (!context.rules().truncatesExcessDeadlines()
+        || state.getDeadlinesCount() + commit.getEntriesCount() <= MAX_EVENT_DEADLINES) {
       return null;
     }
     Set<String> pendingNames = new HashSet<>();
