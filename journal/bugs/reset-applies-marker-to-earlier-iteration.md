@@ -6,7 +6,7 @@ Found by an independent tester, a model, in c63eb7b5.
 
 **Cause.** The run kept the version of a discarded marker without its position.
 
-**Fix.** `PrecedingEntries` keeps what preceded the marker. A call that comes before the run has repeated that parks it. See [the rules and their proofs](../declared-changes.md#the-remaining-rules).
+**Fix.** `PrecedingEntries`, now `UnrepeatedEntries`, keeps what preceded the marker. A call that comes before the run has repeated that parks it. See [the rules and their proofs](../declared-changes.md#the-remaining-rules).
 
 **Test.** `ResetVersionTest.markerOfALaterIterationDoesNotApplyToAnEarlierOne` and the three tests that follow it.
 
