@@ -37,3 +37,17 @@ The controller's choice of preferred leaders is unchanged. A preferred replica a
 `ZoneLossTest` saw moves begin after the status said `settled`. The planner postpones moves while a replica is out of sync or the destination
 is catching up. Such a round changed nothing, and counted as settled from the moment that the groups were healthy. It now does not count.
 The moves restored the spread over zones, and were needed. But balancing had meanwhile moved some of the same replicas, and now skips a group that awaits such a move.
+
+## One log at a time
+
+The chosen rule [still overloaded followers](bugs/k59-saturated-successors.md). It checked for a backlog before it began, but execution that has begun must continue
+to the end of one of the leader's checkpoints. The table counts the seeds 7100 to 7139 of `zone-saturation` by their longest wait.
+
+| Rule | Over 3 s | Over 4 s | Over 5 s | Commands served in a passing seed |
+|---|---|---|---|---|
+| Before | 10 | 6 | 2 | 10,700 |
+| The successor must be faster, and the number of executed logs doubles in each tick without a backlog | 10 | 3 | 0 | 12,000 |
+| **The successor must be faster, a log is added only while the earlier ones are current, and a node with a backlog prepares for no preferred group** | 3 | 0 | 0 | 12,300 |
+
+The doubling failed because a log whose execution had not yet begun counted as keeping up. Its traces also showed the preferred groups, which I had not suspected.
+The three parts were not measured separately.

@@ -97,6 +97,19 @@ class FitnessTest {
   }
 
   @Test
+  void stallThatHasEndedCostsNoCapacity() {
+    leader.walDelayMicros = 3_000_000;
+    cluster.propose();
+    cluster.waitUntil(() -> leader.host.getFitness() == Fitness.FITNESS_SLOW);
+    leader.walDelayMicros = cluster.getNode(2).walDelayMicros;
+
+    cluster.tryWrite(Integer.MAX_VALUE / 2, 15_000, cluster::propose);
+
+    assertThat(leader.host.getFitness()).isEqualTo(Fitness.FITNESS_FIT);
+    assertThat(leader.host.getCapacityPercent()).isEqualTo(100);
+  }
+
+  @Test
   void transferLeavesNoProposalInDoubt() {
     leader.walDelayMicros = 30_000;
     int acknowledgedCount = cluster.acknowledged.size();

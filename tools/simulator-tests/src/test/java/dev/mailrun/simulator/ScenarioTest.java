@@ -115,17 +115,11 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/seeds-of-the-release.md#open-failures",
-      messagePattern = "zone: a send got \\w+ after 5\\d{3} ms")
   void commandsAreAnsweredWithin5SecondsWhileSaturatedNodesBecomeSlowInTurn() {
     Simulation.run(Scenario.ZONE_SATURATION, 7_105, null);
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/seeds-of-the-release.md#open-failures",
-      messagePattern = "capacity: .* leader changes")
   void nodeNearTheLatencyLimitCausesFewLeaderChanges() {
     Simulation.run(Scenario.MIXED_SPEEDS, 7_108, null);
   }

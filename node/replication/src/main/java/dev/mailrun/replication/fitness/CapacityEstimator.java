@@ -7,6 +7,10 @@ package dev.mailrun.replication.fitness;
  *
  * <p>The result moves in steps, and only after the average has passed the next step. Less load can
  * lower the latency, so an increase may cause the next decrease, and increases back off.
+ *
+ * <p>A node has no more capacity with load than without. So the mean of a recovery, in which it
+ * leads nothing, bounds the average at once. Otherwise it would take back the share that made it
+ * slow, and repeat that until the average had followed.
  */
 public final class CapacityEstimator {
   public static final int FULL_PERCENT = 100;
@@ -23,14 +27,20 @@ public final class CapacityEstimator {
   private final RelapseBackoff backoff = new RelapseBackoff(MIN_BACKOFF_TICKS, MAX_BACKOFF_TICKS);
   private int capacityPercent = FULL_PERCENT;
   private double averagePercent = FULL_PERCENT + STEP_PERCENT;
+  private double recoveryMeanPercent;
+  private int recoverySampleCount;
   private long tickCount;
 
   public int getCapacityPercent() {
     return capacityPercent;
   }
 
-  /** Adds one tick's peak latencies, of this node and of its median peer. */
-  public void addSample(long latencyMicros, long peerLatencyMicros) {
+  /**
+   * Adds one tick's peak latencies, of this node and of its median peer.
+   *
+   * @param isRecovering whether the node has given up its leaderships, and waits to take them back
+   */
+  public void addSample(long latencyMicros, long peerLatencyMicros, boolean isRecovering) {
     tickCount++;
     long limitMicros = SlownessDetector.computeLimitMicros(peerLatencyMicros);
     double unusedShare = (double) (limitMicros - latencyMicros) / (limitMicros - peerLatencyMicros);
@@ -38,6 +48,12 @@ public final class CapacityEstimator {
     double maxPercent = FULL_PERCENT + STEP_PERCENT;
     double samplePercent = Math.clamp(unusedShare * maxPercent, -STEP_PERCENT, maxPercent);
     averagePercent += (samplePercent - averagePercent) / TIME_CONSTANT_TICKS;
+    if (isRecovering) {
+      recoveryMeanPercent += (samplePercent - recoveryMeanPercent) / ++recoverySampleCount;
+    } else if (recoverySampleCount > 0) {
+      averagePercent = Math.min(averagePercent, recoveryMeanPercent);
+      recoverySampleCount = 0;
+    }
     int nextPercent = capacityPercent + STEP_PERCENT;
     if (averagePercent >= nextPercent) {
       averagePercent = nextPercent;

@@ -160,6 +160,10 @@ public final class PeerFitness {
     return !peersById.isEmpty();
   }
 
+  public long getLatencyMicros(int nodeId) {
+    return getReport(nodeId).getLatencyMicros();
+  }
+
   public long getRoundTripMicros(int nodeId) {
     Peer peer = peersById.get(nodeId);
     return peer == null ? 0 : peer.roundTripMicros;

@@ -441,9 +441,7 @@ public final class Group implements RaftHost, RaftLog, RaftMember {
     }
     if (raft != null && applier != null) {
       handover.tick(raft, applier.getAppliedIndex());
-    }
-    if (raft != null && raft.isLeader() && applier != null) {
-      applyDelay.tick(raft.getCommitIndex(), applier.getAppliedIndex());
+      applyDelay.tick(raft.isLeader(), raft.getCommitIndex(), applier.getAppliedIndex());
     } else {
       applyDelay.reset();
     }

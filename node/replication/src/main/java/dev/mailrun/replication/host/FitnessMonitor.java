@@ -106,6 +106,9 @@ final class FitnessMonitor {
 
   /** A node that replays, warms up or has entries to apply needs its CPU for that. */
   boolean acceptsLeadership() {
+    if (hasBacklog()) {
+      return false;
+    }
     return fitness == Fitness.FITNESS_FIT
         || (fitness == Fitness.FITNESS_CATCHING_UP
             && !context.replaying
@@ -213,7 +216,7 @@ final class FitnessMonitor {
 
   private void measureCapacity(long peerPeakMicros) {
     int previousPercent = capacity.getCapacityPercent();
-    capacity.addSample(peakLatencyMicros, peerPeakMicros);
+    capacity.addSample(peakLatencyMicros, peerPeakMicros, fitness == Fitness.FITNESS_RECOVERING);
     if (capacity.getCapacityPercent() != previousPercent) {
       LOG.info(
           "Node {} now has a capacity of {}%, with a peak latency of {} ms against {} ms of its median peer",
@@ -266,27 +269,40 @@ final class FitnessMonitor {
   }
 
   /**
-   * A successor serves only after it has applied the log, so one that would inherit a backlog gains
-   * nothing. Its report takes a round trip, which is not worth waiting for with a shorter backlog.
+   * A slow leader gains nothing from a successor that is about as slow, or that would inherit a
+   * backlog: it serves only after it has applied the log. Its report takes a round trip, which is
+   * not worth waiting for with a shorter backlog.
    */
   private boolean canServe(Group group, int nodeId) {
     long roundTripMicros = peers.getRoundTripMicros(nodeId);
     return fitness != Fitness.FITNESS_SLOW
-        || applyMicros <= roundTripMicros
-        || group.handover.hasApplied(nodeId, REPORT_TICKS + roundTripMicros / tickMicros);
+        || (latencyMicros > computeLimitMicros(peers.getLatencyMicros(nodeId))
+            && (applyMicros <= roundTripMicros
+                || group.handover.hasApplied(nodeId, REPORT_TICKS + roundTripMicros / tickMicros)));
   }
 
-  /** Executes the logs of slow leaders, unless this node has a backlog of its own. */
+  /**
+   * Executes the logs of slow leaders with the capacity that this node's own groups leave.
+   * Execution that has begun cannot be withdrawn, and delays those groups. So it extends to a
+   * further log only while it keeps up with all earlier ones.
+   */
   private void prepareSuccession() {
-    if (applyMicros > REPORT_TICKS * tickMicros) {
+    if (hasBacklog()) {
       return;
     }
     for (Group group : groups.values()) {
       Applier applier = group.getApplier();
       if (applier != null && peers.isSlow(group.getLeaderId())) {
         applier.executeUntil(context.getNanoTime() + 1_000 * REPORT_TICKS * tickMicros);
+        if (group.applyDelay.getTickCount() > 0) {
+          return;
+        }
       }
     }
+  }
+
+  private boolean hasBacklog() {
+    return applyMicros > REPORT_TICKS * tickMicros;
   }
 
   /**
@@ -313,6 +329,10 @@ final class FitnessMonitor {
           next,
           latencyMicros / 1_000,
           peerLatencyMicros / 1_000);
+    }
+    if (fitness == Fitness.FITNESS_SLOW && next != fitness) {
+      peakLatencyMicros =
+          0; // The peak of an impairment that has ended says nothing about capacity.
     }
     fitness = next;
   }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CapacityEstimatorTest {
   private static final int TICKS_PER_SECOND = 10;
@@ -15,6 +17,7 @@ class CapacityEstimatorTest {
 
   private final CapacityEstimator estimator = new CapacityEstimator();
   private final List<Integer> changedPercents = new ArrayList<>();
+  private boolean isRecovering;
 
   @Test
   void capacityFallsInStepsAndReturns() {
@@ -52,10 +55,23 @@ class CapacityEstimatorTest {
     assertThat(changedPercents).containsOnly(50, 75).hasSizeLessThanOrEqualTo(8);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 100", "30, 50", "39, 25"})
+  void latencyWithoutLeadershipsBoundsTheCapacityAtTheEndOfARecovery(int millis, int percent) {
+    runSeconds(5, () -> 1_000);
+    isRecovering = true;
+    runSeconds(5, () -> millis);
+
+    isRecovering = false;
+    runSeconds(1, () -> millis);
+
+    assertThat(estimator.getCapacityPercent()).isEqualTo(percent);
+  }
+
   private void runSeconds(int seconds, IntSupplier latencyMillis) {
     for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
       int previousPercent = estimator.getCapacityPercent();
-      estimator.addSample(1_000L * latencyMillis.getAsInt(), 1_000L * PEER_MILLIS);
+      estimator.addSample(1_000L * latencyMillis.getAsInt(), 1_000L * PEER_MILLIS, isRecovering);
       if (estimator.getCapacityPercent() != previousPercent) {
         changedPercents.add(estimator.getCapacityPercent());
       }
