@@ -51,3 +51,14 @@ to the end of one of the leader's checkpoints. The table counts the seeds 7100 t
 
 The doubling failed because a log whose execution had not yet begun counted as keeping up. Its traces also showed the preferred groups, which I had not suspected.
 The three parts were not measured separately.
+
+Meanwhile ac7d8fa6b made the scenario's cancellations wait for their runs before the proposal. The backlog then showed as the latency of reads, to which none of these rules applied, and seed 2 failed:
+a node with 0.4 s was `slow` against an idle peer, and all twelve groups went to each node in turn. `zone-send-saturation` now has the backlog in the log. These are the seeds 1 to 40 of `zone-saturation`:
+
+| Rule | Over 3 s | Over 4 s | Over 5 s |
+|---|---|---|---|
+| Reads count as a backlog, and a follower gets one queued group every 0.3 s | 36 | 23 | 3 |
+| **Also, a peer with a backlog counts as busy, like one without spare CPU** | 21 | 4 | 0 |
+
+Pacing alone was not enough, because every transfer makes the waiting commands queue a second time. With the second row, the seeds 7100 to 7123 of `zone-send-saturation` had no wait of 4 s.
+Admission counts commands, not time, so a command that queues twice can still come near 5 s.

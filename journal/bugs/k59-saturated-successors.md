@@ -16,10 +16,13 @@ A follower must execute a log before it can lead, which doubles that group's wor
 - It then gave its groups to a busy node, which `BacklogHandover` made return them, every 0.3 s.
 - A saturated node kept executing the groups that it was preferred for, without ever becoming stable enough to ask for them.
 
+Also, peers counted as busy only by their CPU, so a node whose peers were saturated with reads gave all its groups to one of them at once.
+
 ## Fix
 
 A follower extends to a further log only while it keeps up with the earlier ones. A slow leader transfers only to a follower against which it is slow too.
-A node with a backlog prepares for no preferred group. [Handing over a backlog](../prepared-handover.md#one-log-at-a-time) has the figures.
+A node with a backlog prepares for no preferred group, and counts as busy for its peers. Queued groups move one at a time.
+[Handing over a backlog](../prepared-handover.md#one-log-at-a-time) has the figures.
 
 ## Test
 
@@ -27,4 +30,4 @@ A node with a backlog prepares for no preferred group. [Handing over a backlog](
 
 ## Cost
 
-A leader whose reads hang loses its busy groups one after another, a tick or two apart. Leaderships are not balanced towards a node that has 0.3 s of entries to apply.
+A leader whose reads hang loses its busy groups one after another, 0.3 s apart for each follower. Beside busy peers, that begins after 3 s instead of 1 s. Leaderships are not balanced towards a node that has 0.3 s of entries to apply.

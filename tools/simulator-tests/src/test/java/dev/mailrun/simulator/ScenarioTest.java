@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 
@@ -114,9 +115,11 @@ class ScenarioTest {
         .isGreaterThanOrEqualTo(90);
   }
 
-  @Test
-  void commandsAreAnsweredWithin5SecondsWhileSaturatedNodesBecomeSlowInTurn() {
-    Simulation.run(Scenario.ZONE_SATURATION, 7_105, null);
+  @ParameterizedTest
+  @CsvSource({"ZONE_SATURATION, 7105", "ZONE_SATURATION, 2", "ZONE_SEND_SATURATION, 7105"})
+  void commandsAreAnsweredWithin5SecondsWhileSaturatedNodesBecomeSlowInTurn(
+      Scenario scenario, long seed) {
+    Simulation.run(scenario, seed, null);
   }
 
   @Test

@@ -132,6 +132,8 @@ enum Scenario {
   EQUALLY_SLOW(ImpairedNodeScenarios::slowAllNodes, ImpairedNodeScenarios::drawShape),
   ZONE_RETURN(ZoneScenarios::cutAndReturn, ZoneScenarios::drawShape),
   ZONE_SATURATION(ZoneScenarios::returnToSaturatedNodes, ZoneScenarios::drawSaturationShape),
+  ZONE_SEND_SATURATION(
+      ZoneScenarios::returnToNodesSaturatedBySends, ZoneScenarios::drawSaturationShape),
   ZONE_OVERLOAD(ZoneScenarios::returnBesideOverload, ZoneScenarios::drawOverloadShape),
   REGION_LOSS(RegionScenarios::loseRegion, RegionScenarios::drawShape),
   RESIZE_WITH_FAULTS(RegionScenarios::resizeWithFaults, RegionScenarios::drawThreeReplicas),
@@ -149,7 +151,8 @@ enum Scenario {
 
   /** Their thousands of commands a second cost many times as much as another seed. */
   private static final Set<Scenario> HIGH_LOAD_SCENARIOS =
-      EnumSet.of(SUSTAINED_RACE, MIXED_SPEEDS, ZONE_SATURATION, ZONE_OVERLOAD);
+      EnumSet.of(
+          SUSTAINED_RACE, MIXED_SPEEDS, ZONE_SATURATION, ZONE_SEND_SATURATION, ZONE_OVERLOAD);
 
   /**
    * Every scenario without a high load. The cheap random ones occur six times, and {@link

@@ -5,6 +5,7 @@ import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.ResultCode;
+import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.protocol.StartRun;
 import dev.mailrun.protocol.TerminateRun;
@@ -45,6 +46,7 @@ final class ZoneScenarios {
   private static final Set<ResultCode> ABSENT_RUN_CODES =
       Set.of(ResultCode.RESULT_CODE_RUN_NOT_FOUND, ResultCode.RESULT_CODE_UNKNOWN);
 
+  private static final String ABSENT_PREFIX = "absent-";
   private static final int LOAD_RUN_COUNT = 50;
   private static final int PAYLOAD_BYTES = 256;
 
@@ -133,10 +135,30 @@ final class ZoneScenarios {
    * node, and one node is half as fast. They may be refused as overloaded, but none may wait.
    */
   static void returnToSaturatedNodes(Simulation simulation) {
+    returnToSaturatedNodes(
+        simulation,
+        simulation.cluster.getClients(),
+        Command.newBuilder().setCancel(CancelRun.getDefaultInstance()).build());
+  }
+
+  /**
+   * A cancellation waits for its run before its proposal, and a send waits in the log. The sends go
+   * through nodes, since an SDK client repeats one in doubt until its deadline if the run is
+   * absent.
+   */
+  static void returnToNodesSaturatedBySends(Simulation simulation) {
+    returnToSaturatedNodes(
+        simulation,
+        simulation.cluster.getNodeGateways().subList(0, simulation.cluster.getClients().size()),
+        Command.newBuilder().setSend(SendEvent.newBuilder().setName("a")).build());
+  }
+
+  private static void returnToSaturatedNodes(
+      Simulation simulation, List<Gateway> gateways, Command template) {
     var scenario = new ZoneScenarios(simulation);
     scenario.cutZone(/* areWorkersLate= */ false);
     simulation.scheduler.runFor(Latency.ofMillis(0, 12_000).draw(simulation.random));
-    scenario.saturateNodes();
+    scenario.saturateNodes(gateways, template);
     scenario.awaitReturn();
   }
 
@@ -152,15 +174,15 @@ final class ZoneScenarios {
         .endSlot();
   }
 
-  private void saturateNodes() {
+  private void saturateNodes(List<Gateway> gateways, Command template) {
     SimulatedNode hotNode = cluster.findLeader("absent").orElseThrow();
     for (SimulatedNode node : cluster.getNodes()) {
       node.setRunLoadDuration(RUN_LOAD_DURATION.multipliedBy(node.equals(hotNode) ? 2 : 1));
     }
     for (long count = SATURATION_DURATION.dividedBy(SEND_INTERVAL); count > 0; count--) {
-      for (Gateway client : cluster.getClients()) {
+      for (Gateway client : gateways) {
         for (int index = 0; index < SATURATING_COMMAND_COUNT; index++) {
-          cancelAbsentRun(client);
+          submitForAbsentRun(client, template);
         }
       }
       simulation.scheduler.runFor(SEND_INTERVAL);
@@ -169,11 +191,9 @@ final class ZoneScenarios {
   }
 
   /** Each replica that executes the command reads the store. */
-  private void cancelAbsentRun(Gateway gateway) {
+  private void submitForAbsentRun(Gateway gateway, Command template) {
     Command.Builder command =
-        Command.newBuilder()
-            .setRunId("absent-" + simulation.random.nextInt())
-            .setCancel(CancelRun.getDefaultInstance());
+        template.toBuilder().setRunId(ABSENT_PREFIX + simulation.random.nextInt());
     submitCommand(gateway, command.build(), true);
   }
 
@@ -320,7 +340,7 @@ final class ZoneScenarios {
     if (waitNanos > MAX_WAIT.toNanos()
         || !(isOverloaded
             || code == ResultCode.RESULT_CODE_ACCEPTED
-            || (command.hasCancel() && ABSENT_RUN_CODES.contains(code))
+            || (command.getRunId().startsWith(ABSENT_PREFIX) && ABSENT_RUN_CODES.contains(code))
             || code == ResultCode.RESULT_CODE_DUPLICATE)) {
       throw new Violation(
           "zone", "a send got %s after %d ms".formatted(code, waitNanos / 1_000_000));

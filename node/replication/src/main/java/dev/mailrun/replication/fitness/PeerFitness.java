@@ -15,6 +15,9 @@ import java.util.stream.LongStream;
  * include all queues in which an append waits, and cost no packet.
  */
 public final class PeerFitness {
+  /** A node whose reads or entries wait for longer than this has no capacity for another group. */
+  public static final long BACKLOG_MICROS = 200_000;
+
   /** Nodes that share a group exchange a batch at least every 10 ticks. */
   private static final int SILENCE_TIMEOUT_TICKS = 30;
 
@@ -133,6 +136,12 @@ public final class PeerFitness {
     }
   }
 
+  /** Returns whether this node has begun a transfer to the peer at most {@code ticks} ago. */
+  public boolean hasTransferWithin(int nodeId, long ticks) {
+    Peer peer = peersById.get(nodeId);
+    return peer != null && tickCount - (peer.transferEndTick - TRANSFER_TICKS) <= ticks;
+  }
+
   int estimateLeaderCount(int nodeId) {
     Peer peer = peersById.get(nodeId);
     int expectedCount =
@@ -169,7 +178,7 @@ public final class PeerFitness {
     return peer == null ? 0 : peer.roundTripMicros;
   }
 
-  /** Returns whether most peers are fit and have spare CPU, and none has just failed. */
+  /** Returns whether most peers are fit and have spare capacity, and none has just failed. */
   public boolean canTakeLoad() {
     long fitCount =
         peersById.values().stream()
@@ -177,13 +186,15 @@ public final class PeerFitness {
             .count();
     // If this node's own link is congested, all peers seem to have failed.
     return 2 * fitCount > peersById.size()
-        && haveSpareCpu()
+        && haveSpareCapacity()
         && (tickCount >= takeoverEndTick
             || computeMedianRoundTripMicros() > CONGESTED_ROUND_TRIP_MICROS / 2);
   }
 
-  public boolean haveSpareCpu() {
-    return computeMedian(peer -> MAX_SUCCESSOR_LOAD_PERCENT - peer.report.getCpuLoadPercent()) >= 0;
+  /** A node whose disk is saturated with reads has idle cores, and shows it only by its latency. */
+  public boolean haveSpareCapacity() {
+    return computeMedian(peer -> MAX_SUCCESSOR_LOAD_PERCENT - peer.report.getCpuLoadPercent()) >= 0
+        && computeMedian(peer -> BACKLOG_MICROS - peer.report.getLatencyMicros()) >= 0;
   }
 
   public boolean areMostPeersCold() {

@@ -36,7 +36,7 @@ final class FitnessMonitor {
   private static final long STALL_MICROS = 1_000_000;
 
   /** A second of backlog is no stall while all nodes are busy, as after a power loss. */
-  private static final long BUSY_APPLY_STALL_MICROS = 3_000_000;
+  private static final long BUSY_QUEUE_STALL_MICROS = 3_000_000;
 
   /** The time constant of the mean and of the peak latency. */
   private static final int DECAY_TICKS = 10;
@@ -73,6 +73,7 @@ final class FitnessMonitor {
 
   private FitnessInputs inputs = new FitnessInputs() {};
   private Fitness fitness = Fitness.FITNESS_FIT;
+  private long sampleMicros;
   private long meanLatencyMicros;
 
   /** Follows the senders' p99, which short stalls set and the mean hides. */
@@ -83,6 +84,11 @@ final class FitnessMonitor {
 
   /** The longest time for which a committed entry of a led group has waited. */
   private long applyMicros;
+
+  private long readMicros;
+
+  /** Whether reads or entries wait for longer than a round trip and a sync take. */
+  private boolean isQueueing;
 
   private long peerLatencyMicros;
   private long tickCount;
@@ -170,20 +176,22 @@ final class FitnessMonitor {
 
   /** Updates {@link #latencyMicros}, and returns whether the node is slow. */
   private boolean measureSlowness(List<Group> ledGroups) {
-    long pathMicros =
-        peers.computeMedianLinkLatencyMicros()
-            + (writer.getSyncLatencyNanos() + inputs.pollReadLatencyNanos()) / 1_000;
+    long commitMicros =
+        peers.computeMedianLinkLatencyMicros() + writer.getSyncLatencyNanos() / 1_000;
+    readMicros = inputs.pollReadLatencyNanos() / 1_000;
+    long pathMicros = commitMicros + readMicros;
     applyMicros =
         tickMicros
             * ledGroups.stream().mapToInt(group -> group.applyDelay.getTickCount()).max().orElse(0);
-    long sampleMicros = Math.max(pathMicros, applyMicros);
+    sampleMicros = Math.max(pathMicros, applyMicros);
+    isQueueing = Math.max(readMicros, applyMicros) > commitMicros;
     meanLatencyMicros += (sampleMicros - meanLatencyMicros) / DECAY_TICKS;
     peakLatencyMicros = Math.max(sampleMicros, peakLatencyMicros - peakLatencyMicros / DECAY_TICKS);
     latencyMicros = Math.max(meanLatencyMicros, sampleMicros);
-    long maxApplyMicros = peers.haveSpareCpu() ? STALL_MICROS : BUSY_APPLY_STALL_MICROS;
+    long maxQueueMicros = peers.haveSpareCapacity() ? STALL_MICROS : BUSY_QUEUE_STALL_MICROS;
     return slowness.addSample(
         computeLimitRatio(pathMicros),
-        pathMicros >= STALL_MICROS || applyMicros >= maxApplyMicros,
+        commitMicros >= STALL_MICROS || sampleMicros >= maxQueueMicros,
         peers.canTakeLoad() && canMostGroupsCommitWithoutNode());
   }
 
@@ -254,7 +262,7 @@ final class FitnessMonitor {
     // A successor would begin a snapshot again, and be slowed by the same reads.
     boolean abandonsSnapshots =
         fitness != Fitness.FITNESS_SLOW
-            || latencyMicros >= BUSY_APPLY_STALL_MICROS
+            || latencyMicros >= BUSY_QUEUE_STALL_MICROS
             || (urgent && impairedTicks >= SNAPSHOT_GRACE_TICKS);
     for (Group group : ledGroups) {
       if (abandonsSnapshots || !group.isSendingSnapshot()) {
@@ -269,16 +277,21 @@ final class FitnessMonitor {
   }
 
   /**
-   * A slow leader gains nothing from a successor that is about as slow, or that would inherit a
-   * backlog: it serves only after it has applied the log. Its report takes a round trip, which is
-   * not worth waiting for with a shorter backlog.
+   * A slow leader gains nothing from a successor that is about as slow.
+   *
+   * <p>If the latency is that of queues, it may come from load, which moves with the groups. The
+   * successor then gets the next group only when its report shows the effect of the last one. It
+   * must also have applied the log, since it serves only after that.
    */
   private boolean canServe(Group group, int nodeId) {
-    long roundTripMicros = peers.getRoundTripMicros(nodeId);
-    return fitness != Fitness.FITNESS_SLOW
-        || (latencyMicros > computeLimitMicros(peers.getLatencyMicros(nodeId))
-            && (applyMicros <= roundTripMicros
-                || group.handover.hasApplied(nodeId, REPORT_TICKS + roundTripMicros / tickMicros)));
+    if (fitness != Fitness.FITNESS_SLOW) {
+      return true;
+    }
+    long reportTicks = REPORT_TICKS + peers.getRoundTripMicros(nodeId) / tickMicros;
+    return sampleMicros > computeLimitMicros(peers.getLatencyMicros(nodeId))
+        && (!isQueueing
+            || (!peers.hasTransferWithin(nodeId, reportTicks)
+                && group.handover.hasApplied(nodeId, reportTicks)));
   }
 
   /**
@@ -302,7 +315,7 @@ final class FitnessMonitor {
   }
 
   private boolean hasBacklog() {
-    return applyMicros > REPORT_TICKS * tickMicros;
+    return Math.max(readMicros, applyMicros) > PeerFitness.BACKLOG_MICROS;
   }
 
   /**
