@@ -23,12 +23,13 @@ A node has no more capacity with load than without. At the end of a recovery, th
 | A longer first recovery | Not built. It is a tuned constant, and delays the return after every stall |
 | **Use the latency of the recovery** | Chosen. My first version began that period's peak at the mean latency, which still contains a stall that has ended |
 
-Of the seeds 7100 to 7141, none failed. They had 6 to 23 changes, and 12 or 13 in the median.
+Seed 7108 then still had 25 changes. The controller chose new preferred leaders without regard to the successors that the node had already chosen, so partitions moved twice.
+It now tries those first. Of the seeds 7100 to 7141, none failed. They had 4 to 23 changes, 10 or 11 in the median, and over 17 in two.
 
 ## Test
 
-`ScenarioTest.nodeNearTheLatencyLimitCausesFewLeaderChanges`, which was expected to fail, and
-`CapacityEstimatorTest.latencyWithoutLeadershipsBoundsTheCapacityAtTheEndOfARecovery`. `FitnessTest.stallThatHasEndedCostsNoCapacity` guards the other side.
+`ScenarioTest.nodeNearTheLatencyLimitCausesFewLeaderChanges`, which was expected to fail,
+`PlannerTest.partitionsOfANodeWithoutCapacityStayWithTheSuccessorsThatItChose`, and `CapacityEstimatorTest.latencyWithoutLeadershipsBoundsTheCapacityAtTheEndOfARecovery`. `FitnessTest.stallThatHasEndedCostsNoCapacity` guards the other side.
 
 ## Cost
 

@@ -221,8 +221,11 @@ final class Controller {
     Map<Integer, LeaderReport> leaders = reports.indexLeaderReports();
     Map<Integer, GroupReport> groups = new HashMap<>();
     leaders.forEach((groupId, leader) -> groups.put(groupId, leader.report()));
+    Map<Integer, Integer> leaderIds = new HashMap<>();
+    leaders.forEach((groupId, leader) -> leaderIds.put(groupId, leader.leaderNodeId()));
     return new Observations(
         groups,
+        leaderIds,
         loads.indexLoadRatios(),
         reports.indexFreeDiskBytes(),
         reports.indexCapacityPercents(),

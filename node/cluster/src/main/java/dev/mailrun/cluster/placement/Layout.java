@@ -217,6 +217,7 @@ final class Layout {
     List<PlannedNode> members =
         Topology.getDesiredNodeIds(info).stream().map(this::getNode).toList();
     var group = new PlannedGroup(info, members, weight, report);
+    group.actualLeaderId = observations.leaderIdsByGroupId().getOrDefault(info.getId(), 0);
     group.stalled = observations.stalledGroupIds().contains(info.getId());
     groupsById.put(info.getId(), group);
     // A parent precedes its child in slot order.

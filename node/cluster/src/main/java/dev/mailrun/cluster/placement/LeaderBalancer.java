@@ -3,6 +3,7 @@ package dev.mailrun.cluster.placement;
 import static dev.mailrun.cluster.placement.PlacementRules.BALANCE_TOLERANCE;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses preferred leaders, in proportion to the nodes' capacities. That minimizes the sum of
  * their costs: a node's squared weight, divided by its capacity. A heavy node often shares no
  * partition with a light one, so the search is breadth-first for a chain of transfers that lowers
- * the sum. A chain may end where it began, which swaps a large partition for a small one.
+ * the sum. A chain may end where it began, which swaps a large partition for a small one. Transfers
+ * to a node that already leads the partition are tried first.
  */
 final class LeaderBalancer {
   private static final int MAX_VISITED_NODES = 48;
@@ -25,7 +27,11 @@ final class LeaderBalancer {
    * @param cost the change in the costs of the nodes before {@code receiver}
    */
   private record Transfer(
-      @Nullable Transfer previous, PlannedGroup partition, PlannedNode receiver, double cost) {}
+      @Nullable Transfer previous, PlannedGroup partition, PlannedNode receiver, double cost) {
+    boolean needsElection() {
+      return receiver.id != partition.actualLeaderId;
+    }
+  }
 
   private final Layout layout;
   private final List<PlannedNode> eligibleNodes;
@@ -106,6 +112,7 @@ final class LeaderBalancer {
       Set<Integer> visitedNodeIds) {
     double incomingWeight = incoming == null ? 0 : incoming.partition().weight;
     double incomingCost = incoming == null ? 0 : incoming.cost();
+    List<Transfer> transfers = new ArrayList<>();
     for (PlannedGroup partition : sender.partitions) {
       if (partition.getLeader() != sender
           || partition.isMoving()
@@ -119,10 +126,12 @@ final class LeaderBalancer {
             && member.acceptsLeadership
             && partition.isInSync(member)
             && !visitedNodeIds.contains(member.id)) {
-          queue.add(new Transfer(incoming, partition, member, cost));
+          transfers.add(new Transfer(incoming, partition, member, cost));
         }
       }
     }
+    transfers.sort(Comparator.comparing(Transfer::needsElection));
+    queue.addAll(transfers);
   }
 
   private boolean isWorthwhile(PlannedNode source, Transfer last) {

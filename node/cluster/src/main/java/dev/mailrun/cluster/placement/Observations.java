@@ -8,6 +8,7 @@ import java.util.Set;
  * What the controller knows beyond the map. The planners only look keys up in these collections.
  *
  * @param reportsByGroupId the groups that have a leader
+ * @param leaderIdsByGroupId the nodes that lead those groups, preferred or not
  * @param loadRatiosByPartitionId load per slot relative to the cluster's; 1 if missing
  * @param freeBytesByNodeId the nodes that have reported; only they receive replicas
  * @param capacityPercentsByNodeId how much each node should lead; 100 if missing
@@ -21,6 +22,7 @@ import java.util.Set;
  */
 public record Observations(
     Map<Integer, GroupReport> reportsByGroupId,
+    Map<Integer, Integer> leaderIdsByGroupId,
     Map<Integer, Double> loadRatiosByPartitionId,
     Map<Integer, Long> freeBytesByNodeId,
     Map<Integer, Integer> capacityPercentsByNodeId,

@@ -16,6 +16,9 @@ final class PlannedGroup {
   /** The desired members, the preferred leader first. */
   List<PlannedNode> members;
 
+  /** The node that leads now, or 0. It is not the preferred one after an unfit node's transfer. */
+  int actualLeaderId;
+
   /** Whether the group is the parent or the child of an unfinished split. */
   boolean splitting;
 

@@ -59,6 +59,7 @@ class LoadTrackerTest {
     var observations =
         new Observations(
             reports,
+            Map.of(),
             tracker.indexLoadRatios(),
             Map.of(),
             Map.of(),

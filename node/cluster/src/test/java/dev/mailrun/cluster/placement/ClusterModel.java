@@ -29,6 +29,7 @@ final class ClusterModel {
 
   final double[] slotLoads = new double[Slots.COUNT + 1];
   final Map<Integer, Integer> capacityPercentsByNodeId = new HashMap<>();
+  final Map<Integer, Integer> leaderIdsByGroupId = new HashMap<>();
   final Set<Integer> lostNodeIds = new HashSet<>();
   final Set<Integer> fullNodeIds = new HashSet<>();
   final Set<Integer> leadershipAcceptorIds = new HashSet<>();
@@ -126,6 +127,7 @@ final class ClusterModel {
         topology,
         new Observations(
             reports,
+            leaderIdsByGroupId,
             ratios,
             freeBytes,
             capacityPercentsByNodeId,

@@ -112,6 +112,25 @@ class PlannerTest {
   }
 
   @Example
+  void partitionsOfANodeWithoutCapacityStayWithTheSuccessorsThatItChose() {
+    var cluster = new ClusterModel(3, 1, 3);
+    for (PartitionInfo partition : cluster.map.getPartitionsList()) {
+      if (partition.getReplicaNodeIds(0) == 1) {
+        int successorId = cluster.leaderIdsByGroupId.size() < 2 ? 3 : 2;
+        cluster.leaderIdsByGroupId.put(partition.getId(), successorId);
+      }
+    }
+    cluster.capacityPercentsByNodeId.put(1, 0);
+
+    cluster.runUntilIdle();
+
+    assertThat(cluster.map.getPartitionsList())
+        .filteredOn(partition -> cluster.leaderIdsByGroupId.containsKey(partition.getId()))
+        .hasSize(4)
+        .allMatch(p -> p.getReplicaNodeIds(0) == cluster.leaderIdsByGroupId.get(p.getId()));
+  }
+
+  @Example
   void anUnfitNodeReceivesNoLeadership() {
     var cluster = new ClusterModel(3, 1, 3);
     cluster.capacityPercentsByNodeId.put(1, 0);

@@ -60,7 +60,8 @@ public final class CapacityEstimator {
       if (nextPercent <= FULL_PERCENT && !backoff.isActive(tickCount)) {
         capacityPercent = nextPercent;
       }
-    } else if (capacityPercent > 0 && averagePercent <= capacityPercent - STEP_PERCENT) {
+    }
+    while (capacityPercent > 0 && averagePercent <= capacityPercent - STEP_PERCENT) {
       capacityPercent -= STEP_PERCENT;
       backoff.recordFault(tickCount);
     }
