@@ -54,6 +54,11 @@ public final class KeyRouting {
             .build();
   }
 
+  /** Returns whether {@code attempt} tells a key that the run of its route does not hold it. */
+  public static boolean followsRefusalOfRun(Command attempt) {
+    return attempt.getSend().getKey().getInstanceId() != 0 && Keys.isRecordId(attempt.getRunId());
+  }
+
   /** Adds the ID of the run that has given {@code answer}, unless the caller may not reach it. */
   public static CommandResult addRunId(Command attempt, CommandResult answer) {
     return attempt.getSend().hasKey()

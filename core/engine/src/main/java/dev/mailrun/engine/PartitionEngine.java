@@ -206,7 +206,7 @@ public final class PartitionEngine {
 
   /** Returns the lowest {@code ClusterSettings.scrub_number} that covers the erasures so far. */
   public long getRequiredScrubNumber() {
-    return Math.max(state.getErasures().getRequiredScrubNumber(), getPolicy().getScrubNumber());
+    return state.getRequiredScrubNumber();
   }
 
   public long getLogTime() {

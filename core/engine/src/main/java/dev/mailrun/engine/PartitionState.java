@@ -133,7 +133,7 @@ final class PartitionState implements CommandTarget {
       sweepNumber++;
     }
     if (policy.getScrubNumber() != previous.policy().getScrubNumber()) {
-      recordErasure(false);
+      erasures.recordErasure(context.now(), 0);
     }
     restore.recordPolicy(policy);
     if (batch.hasPermitBounds()) {
@@ -308,7 +308,7 @@ final class PartitionState implements CommandTarget {
     context.clock().adjustIndexTimes(run.record);
     context.rules().onRunChanged(run, handle.getIndexEntries().getRows(Table.DEAD_LETTERS));
     if (Erasures.isPending(run)) {
-      recordErasure(false);
+      recordErasure();
       Retention.finishErasureIfComplete(run);
     }
     EventDeadlines.updateSchedule(run, context);
@@ -337,9 +337,18 @@ final class PartitionState implements CommandTarget {
   }
 
   @Override
-  public void recordErasure(boolean scrubsAllPartitions) {
-    erasures.recordErasure(
-        context.now(), scrubsAllPartitions ? context.policy().getScrubNumber() + 1 : 0);
+  public void recordErasure() {
+    // The policy may lag behind the cluster map, whose next number would then have had its scrub.
+    long scrubNumber = Math.max(context.policy().getScrubNumber() + 1, context.now());
+    erasures.recordErasure(context.now(), context.rules().scrubsAllPartitions() ? scrubNumber : 0);
+  }
+
+  /** Returns the lowest {@code ClusterSettings.scrub_number} that covers the erasures so far. */
+  long getRequiredScrubNumber() {
+    // The erasures of version 4 have scrubbed only some partitions.
+    long minNumber = erasures.getFirstTime() != 0 && context.rules().scrubsAllPartitions() ? 1 : 0;
+    return Math.max(
+        minNumber, Math.max(erasures.getRequiredScrubNumber(), context.policy().getScrubNumber()));
   }
 
   @Override
@@ -347,7 +356,7 @@ final class PartitionState implements CommandTarget {
     if (!slots.contains(request.getLink().getSlot())) {
       return request.getLink().getRowNumber();
     }
-    recordErasure(request.getLink().getScrubsAllPartitions());
+    recordErasure();
     return changes.eraseLabels(request, context);
   }
 

@@ -53,8 +53,11 @@ public final class Policies {
 
   /** Returns whether {@code policy} is from an earlier cluster map than {@code other}. */
   public static boolean isOlder(PartitionPolicy policy, PartitionPolicy other) {
-    return policy.getStateMachineVersion() == other.getStateMachineVersion()
-        ? policy.getSettingsRevision() < other.getSettingsRevision()
-        : policy.getStateMachineVersion() < other.getStateMachineVersion();
+    if (policy.getStateMachineVersion() != other.getStateMachineVersion()) {
+      return policy.getStateMachineVersion() < other.getStateMachineVersion();
+    }
+    return policy.getSettingsRevision() == other.getSettingsRevision()
+        ? policy.getScrubNumber() < other.getScrubNumber()
+        : policy.getSettingsRevision() < other.getSettingsRevision();
   }
 }

@@ -30,10 +30,11 @@ public interface CommandTarget {
   void recordOperation(Run run, String action, String tokenName);
 
   /**
-   * Makes every replica scrub its disk of the rows that have been replaced or deleted so far. With
-   * {@code scrubsAllPartitions}, the replicas of the other partitions do that too.
+   * Makes every replica of every partition scrub its disk of the log entries so far, and of the
+   * rows that have been replaced or deleted. Any log may have a command that carried the erased
+   * data, even one that was refused.
    */
-  void recordErasure(boolean scrubsAllPartitions);
+  void recordErasure();
 
   /**
    * Removes a run's labels from a bounded number of rows of the change feed. Returns the row number

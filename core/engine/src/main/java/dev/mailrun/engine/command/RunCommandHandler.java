@@ -25,7 +25,7 @@ public abstract class RunCommandHandler implements CommandHandler {
     }
     if (run.record.hasErasure()) {
       // The log now has this command, which may repeat what was erased.
-      partition.recordErasure(false);
+      partition.recordErasure();
     }
     LogContext context = partition.getContext();
     if (run.isArchived()) {

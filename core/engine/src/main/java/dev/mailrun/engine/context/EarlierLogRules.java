@@ -113,6 +113,11 @@ public interface EarlierLogRules {
     return true;
   }
 
+  /** Returns whether the quota spares a commit that has neither an entry nor an end. */
+  default boolean parksOnlyAfterProgress() {
+    return true;
+  }
+
   /**
    * Returns whether a reset keeps the versions of what it discards and accepts a parked run, and a
    * resume allows a decoding error after a lost task.
@@ -158,8 +163,8 @@ public interface EarlierLogRules {
     return true;
   }
 
-  /** Returns whether an erasure also reaches the partitions of the keys of the run's events. */
-  default boolean scrubsKeysAtErasure() {
+  /** Returns whether an erasure makes all partitions scrub their disks. */
+  default boolean scrubsAllPartitions() {
     return true;
   }
 

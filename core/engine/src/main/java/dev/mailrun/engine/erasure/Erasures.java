@@ -1,13 +1,9 @@
 package dev.mailrun.engine.erasure;
 
-import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.StoredEvent;
-import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.EraseLabels;
-import dev.mailrun.protocol.FeedLink;
 import dev.mailrun.protocol.Keys;
-import dev.mailrun.protocol.Slots;
 
 /**
  * The stages of an erasure. The first command erases the record. Purges then delete the history and
@@ -33,14 +29,11 @@ public final class Erasures {
   }
 
   /** Erases at most {@code maxCount} further events. No history entry may refer to them. */
-  public static void eraseEvents(Run run, int maxCount, LogContext context) {
+  public static void eraseEvents(Run run, int maxCount) {
     for (int count = 0; count < maxCount && hasUnerasedEvents(run); count++) {
       long sequence = run.record.getErasureOrBuilder().getErasedSequence() + 1;
       StoredEvent event = run.mailbox.getEvent(sequence);
       String referenceId = Keys.eraseKey(event.getReferenceId(), run.record.getInstanceId());
-      if (context.rules().scrubsKeysAtErasure()) {
-        addKeyLink(run, event.getReferenceId());
-      }
       run.payloads.release(event.getPayload());
       run.mailbox.setEvent(sequence, ErasedRecords.eraseEvent(event, referenceId));
       run.events.renameReference(event.getReferenceId(), referenceId);
@@ -49,29 +42,7 @@ public final class Erasures {
     }
   }
 
-  /**
-   * The log and the queue of a key may have had the payload. A link without a row makes its
-   * partition scrub its disks. It goes first, because the outbox may be delivering the last link.
-   */
-  private static void addKeyLink(Run run, String referenceId) {
-    String key = Keys.parseReference(referenceId).key();
-    if (!key.isEmpty()) {
-      int slot = Slots.computeSlot(Keys.formatRecordId(key));
-      if (run.record.getFeedLinksList().stream().noneMatch(link -> link.getSlot() == slot)) {
-        run.record.addFeedLinks(0, FeedLink.newBuilder().setSlot(slot));
-      }
-    } else if (Identifiers.isResendReferenceId(referenceId)
-        && run.record.getFeedLinksList().stream().noneMatch(FeedLink::getScrubsAllPartitions)) {
-      // The reference ID does not name the key that may have had the dead letter.
-      run.record.addFeedLinks(
-          0,
-          FeedLink.newBuilder().setSlot(Slots.computeSlot(run.runId)).setScrubsAllPartitions(true));
-    }
-  }
-
-  /**
-   * Returns whether the run is erased, and other partitions may still have its labels or payloads.
-   */
+  /** Returns whether the run is erased, and other partitions may still have its labels. */
   public static boolean hasLabelsInFeed(Run run) {
     return run.record.getFeedLinksCount() > 0 && run.record.hasErasure();
   }

@@ -42,6 +42,10 @@ public final class KeyFanOut {
     this.key = key;
   }
 
+  public static boolean isSubscriberBucket(int bucket) {
+    return bucket < HOLDER_BUCKET;
+  }
+
   static boolean hasQueuedDelivery(Run key) {
     return KeyRecords.isHolderReceiving(key)
         || Subscribers.findMinPosition(key) < key.record.getKeyRecordOrBuilder().getEndEvent();

@@ -59,8 +59,8 @@ public final class EraseHandler implements CommandHandler {
     Run stored = handle.getRun();
     if (stored == null || !stored.isVisible() || stored.isKey()) {
       if (!command.getErase().getDryRun()) {
-        // The bytes of a purged run may still be on the disks, also on those of its unknown keys.
-        partition.recordErasure(context.rules().scrubsKeysAtErasure());
+        // The bytes of a purged run may still be on the disks.
+        partition.recordErasure();
       }
       return Outcome.unchanged(RunResults.RUN_NOT_FOUND);
     }
@@ -112,9 +112,7 @@ public final class EraseHandler implements CommandHandler {
 
   /** Saves most runs a delivery. Later attempts must not change the message of the outbox. */
   private static void eraseLocalLabels(CommandTarget partition, Run run) {
-    // For a link without a row, the answer of the wrong partition would look like a completion.
-    if (Erasures.hasLabelsInFeed(run)
-        && Erasures.createLabelRequest(run).getLink().getRowNumber() != 0) {
+    if (Erasures.hasLabelsInFeed(run)) {
       Erasures.recordRemainingRow(run, partition.eraseLabels(Erasures.createLabelRequest(run)));
     }
   }

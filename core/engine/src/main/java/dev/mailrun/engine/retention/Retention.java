@@ -171,7 +171,7 @@ public final class Retention {
       return false;
     }
     if (Erasures.isPending(run)) {
-      Erasures.eraseEvents(run, MAX_ITEMS_PER_STAGE, context);
+      Erasures.eraseEvents(run, MAX_ITEMS_PER_STAGE);
       return false;
     }
     if (!record.getDeleting() && !isExpired.getAsBoolean()) {

@@ -32,6 +32,11 @@ public final class DeliverKeyEventsHandler extends RunCommandHandler {
   }
 
   @Override
+  public boolean addsData(Command command) {
+    return command.getDeliverKeyEvents().getIsFanOut();
+  }
+
+  @Override
   public void validateCommand(Command command) {
     DeliverKeyEvents delivery = command.getDeliverKeyEvents();
     Checks.checkName("key", delivery.getKey());

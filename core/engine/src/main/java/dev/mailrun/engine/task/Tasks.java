@@ -198,7 +198,8 @@ public final class Tasks {
       Run run, CommitTask commit, @Nullable Failure failure, LogContext context) {
     boolean endsGeneration = commit.getEndCase() != CommitTask.EndCase.END_NOT_SET;
     // A commit without progress neither proves the handler healthy nor acts on the last outcome.
-    if (endsGeneration || commit.getEntriesCount() > 0) {
+    boolean makesProgress = endsGeneration || commit.getEntriesCount() > 0;
+    if (makesProgress) {
       if (run.record.getParked() && context.rules().allowsEarlyRetries()) {
         // A new build gets a parked run before its retry time, which must not delay the next task.
         run.record.setDispatchAt(Math.min(run.record.getDispatchAt(), context.now()));
@@ -232,7 +233,10 @@ public final class Tasks {
       }
     }
     // Parking would lose the entries that the worker holds, or a step that only it may start.
-    boolean defersParking = commit.getPartial() && context.rules().defersParking();
+    // Each retry would repeat a commit without progress, and never reach the step that follows it.
+    boolean defersParking =
+        (commit.getPartial() && context.rules().defersParking())
+            || (!makesProgress && context.rules().parksOnlyAfterProgress());
     if (defersParking || announcementIndex == 0 || !isOverQuota(run, context)) {
       for (int index = announcementIndex; index < commit.getEntriesCount(); index++) {
         appendEntry(run, commit.getEntries(index), context);

@@ -13,8 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.engine.Commands;
 import dev.mailrun.engine.EngineTestBase;
 import dev.mailrun.engine.PartitionEngine;
+import dev.mailrun.engine.Policies;
 import dev.mailrun.engine.TestPartition;
-import dev.mailrun.engine.record.Identifiers;
 import dev.mailrun.engine.restore.ArchiveBackups;
 import dev.mailrun.protocol.ChangeFilter;
 import dev.mailrun.protocol.ChangeRange;
@@ -24,6 +24,7 @@ import dev.mailrun.protocol.EraseRun;
 import dev.mailrun.protocol.EventState;
 import dev.mailrun.protocol.FeedStatus;
 import dev.mailrun.protocol.Keys;
+import dev.mailrun.protocol.PartitionPolicy;
 import dev.mailrun.protocol.RunRow;
 import dev.mailrun.protocol.SendEvent;
 import dev.mailrun.protocol.SlotRange;
@@ -155,31 +156,42 @@ class ErasureTest extends EngineTestBase {
     assertThat(partition.engine.getFirstErasureTime()).isPositive();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void erasureOfAResentEventRequiresAScrubOfAllPartitions(boolean isResent) {
-    // The dead letter may have been that of a key, which the reference ID does not name.
-    run.send(
-        createSend("parcel", 1)
-            .setReferenceId(isResent ? Identifiers.formatResendReferenceId(7, 1, "r1") : "resend:1")
-            .setTargetInstanceId(run.describe().getInstanceId()));
-    run.setUnreadEventPolicy("", "unread");
+  @Test
+  void erasureOfARunWithoutLinksRequiresAScrubOfAllPartitions() {
     run.complete();
+    assertThat(partition.engine.getRequiredScrubNumber()).isZero();
 
     erase(EraseRun.newBuilder());
-    partition.runBackgroundWork();
 
-    assertThat(partition.engine.getRequiredScrubNumber()).isEqualTo(isResent ? 1 : 0);
+    assertThat(partition.engine.getRequiredScrubNumber()).isPositive();
+  }
+
+  @Test
+  void laterErasureRequiresAnotherScrubAlthoughThePolicyLacksTheFirst() {
+    Command.Builder erase = Command.newBuilder().setErase(EraseRun.getDefaultInstance());
+    partition.getRun("purged").apply(erase);
+    long firstNumber = partition.engine.getRequiredScrubNumber();
+
+    partition.now += 1_000;
+    partition.getRun("purged").apply(erase);
+
+    assertThat(partition.engine.getRequiredScrubNumber()).isGreaterThan(firstNumber);
   }
 
   @Test
   void eachErasureOfAPurgedRunRequiresAScrubOfAllPartitions() {
     Command.Builder erase = Command.newBuilder().setErase(EraseRun.getDefaultInstance());
-    for (int number = 1; number <= 2; number++) {
+    for (int count = 0; count < 2; count++) {
       partition.getRun("purged").apply(erase);
       partition.restart(SlotRange.ALL);
+      long number = partition.engine.getRequiredScrubNumber();
+      PartitionPolicy policy = partition.engine.getPolicy();
+      assertThat(number).isGreaterThan(policy.getScrubNumber());
+      assertThat(Policies.isOlder(policy, policy.toBuilder().setScrubNumber(number).build()))
+          .isTrue();
+      partition.setPolicy(policy.toBuilder().setScrubNumber(number));
+      partition.beginBatch();
       assertThat(partition.engine.getRequiredScrubNumber()).isEqualTo(number);
-      partition.setPolicy(partition.engine.getPolicy().toBuilder().setScrubNumber(number));
     }
 
     TestPartition other = mode.createPartition();

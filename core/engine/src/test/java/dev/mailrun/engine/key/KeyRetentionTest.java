@@ -13,12 +13,10 @@ import static dev.mailrun.protocol.ReplyState.REPLY_STATE_EXPIRED;
 import static dev.mailrun.protocol.ReplyState.REPLY_STATE_NONE;
 import static dev.mailrun.protocol.ReplyState.REPLY_STATE_PENDING;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
-import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.engine.TestPartition;
 import dev.mailrun.engine.TestRun;
-import dev.mailrun.engine.outbox.Delivery;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
@@ -305,21 +303,20 @@ class KeyRetentionTest extends KeyTestBase {
   }
 
   @Test
-  void erasureEndsOnlyOnceItHasReachedThePartitionOfTheKey() {
+  void erasureReachesThePartitionOfTheKey() {
     send("a", true);
     TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
     holder.openWait(createWait("scan"));
     holder.complete();
     Command.Builder erase = Command.newBuilder().setErase(EraseRun.getDefaultInstance());
-    assertThat(holder.apply(erase).getCode()).isEqualTo(RESULT_CODE_QUEUED);
-
-    Delivery notice = holder.peekDelivery();
-    assertThat(Slots.computeSlot(notice.command().getRunId()))
-        .isEqualTo(Slots.computeSlot(RECORD_ID));
-    TestPartition keyPartition = mode.createPartition();
-    holder.completeDelivery(notice, keyPartition.apply(notice.command()));
-    assertThat(keyPartition.engine.getFirstErasureTime()).isPositive();
     assertThat(holder.apply(erase).getCode()).isEqualTo(RESULT_CODE_OK);
+
+    TestPartition keyPartition = mode.createPartition();
+    keyPartition.setPolicy(
+        partition.engine.getPolicy().toBuilder()
+            .setScrubNumber(partition.engine.getRequiredScrubNumber()));
+    keyPartition.beginBatch();
+    assertThat(keyPartition.engine.getFirstErasureTime()).isPositive();
   }
 
   @Test

@@ -29,6 +29,9 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.FailTask;
 import dev.mailrun.protocol.HistoryBlocks;
+import dev.mailrun.protocol.Payload;
+import dev.mailrun.protocol.PermitRequest;
+import dev.mailrun.protocol.StepLimit;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.WaitEntry;
 import java.util.ArrayList;
@@ -218,6 +221,25 @@ class TaskTest extends EngineTestBase {
     assertThat(result.getRunStatus()).isEqualTo(RUN_STATUS_PARKED);
     assertThat(run.getLastWait().getResolution()).isEqualTo(WAIT_RESOLUTION_TIMEOUT);
     assertThat(run.complete().getRunStatus()).isEqualTo(RUN_STATUS_COMPLETED);
+  }
+
+  @Test
+  void retryAboveTheQuotaPassesTheCommitsBeforeItsStep() {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setRunQuotaBytes(100));
+    run.commit(createCommit(createStep("book", "x".repeat(200))));
+
+    CommandResult result = run.commit(createCommit().setStatusValue(Payload.getDefaultInstance()));
+    assertThat(result.getTaskContinues()).isTrue();
+
+    StepLimit limit = StepLimit.newBuilder().setName("carrier").setPerSecond(1).build();
+    run.commit(
+        createCommit()
+            .setPermitRequest(PermitRequest.newBuilder().addLimits(limit).setStepCount(1)));
+    assertThat(run.getDueTime(Table.LIMITED)).isLessThan(Long.MAX_VALUE);
+
+    result = run.commit(createCommit(createStep("ship", "x")));
+    assertThat(result.getRunStatus()).isEqualTo(RUN_STATUS_PARKED);
+    assertThat(result.getTaskContinues()).isFalse();
   }
 
   @Test

@@ -109,6 +109,11 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
+  public boolean parksOnlyAfterProgress() {
+    return version >= 5;
+  }
+
+  @Override
   public boolean recordsHoldReleases() {
     return version >= 4;
   }
@@ -144,7 +149,7 @@ record EarlierRules(int version, RunOrigin origin) implements EarlierLogRules {
   }
 
   @Override
-  public boolean scrubsKeysAtErasure() {
+  public boolean scrubsAllPartitions() {
     return version >= 5;
   }
 

@@ -157,7 +157,8 @@ public final class SettingsEdits {
    * <p>A restore begins on all partitions before any loads, so the cluster then stops awaiting it.
    *
    * <p>The first erasure concerns all nodes, since each may have bytes of a partition that has
-   * left. So does each erasure of an absent run, whose keys are unknown.
+   * left. The scrub number changes without the revision, so that erasures cause no conflict with an
+   * operator's change.
    */
   public static ClusterMap applyReports(ClusterMap map, Collection<GroupReport> groups) {
     ClusterSettings settings = map.getSettings();
@@ -184,15 +185,17 @@ public final class SettingsEdits {
     if (isLoading && map.getStateMachineVersion() >= RESTORED_STATE_MACHINE_VERSION) {
       changed.setRestored(true);
     }
-    return revision == settings.getRevision()
-            && held == settings.getTimeoutsHeld()
-            && awaitingRestore == settings.getAwaitingRestore()
-            && changed.getRestored() == settings.getRestored()
-            && firstErasureTime == settings.getFirstErasureTime()
-            && scrubNumber == settings.getScrubNumber()
-        ? map
-        : replaceSettings(
-            map, changed.setTimeoutsHeld(held).setAwaitingRestore(awaitingRestore), revision + 1);
+    if (revision == settings.getRevision()
+        && held == settings.getTimeoutsHeld()
+        && awaitingRestore == settings.getAwaitingRestore()
+        && changed.getRestored() == settings.getRestored()
+        && firstErasureTime == settings.getFirstErasureTime()) {
+      return scrubNumber == settings.getScrubNumber()
+          ? map
+          : replaceSettings(map, changed, revision);
+    }
+    return replaceSettings(
+        map, changed.setTimeoutsHeld(held).setAwaitingRestore(awaitingRestore), revision + 1);
   }
 
   private static long findMaximum(ClusterMap map, ToLongFunction<ClusterSettings> getValue) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class ScrubNumberTest {
   @Test
-  void requiredScrubRaisesTheRevisionOnce() {
+  void requiredScrubChangesTheMapOnceAndKeepsTheRevision() {
     GroupReport.Builder report = GroupReport.newBuilder();
     report.getSettingsBuilder().setRequiredScrubNumber(1);
     List<GroupReport> reports = List.of(report.build(), GroupReport.getDefaultInstance());
@@ -17,7 +17,7 @@ class ScrubNumberTest {
     ClusterMap map = SettingsEdits.applyReports(ClusterMap.getDefaultInstance(), reports);
 
     assertThat(map.getSettings().getScrubNumber()).isEqualTo(1);
-    assertThat(map.getSettings().getRevision()).isEqualTo(1);
+    assertThat(map.getSettings().getRevision()).isZero();
     assertThat(SettingsEdits.applyReports(map, reports)).isSameAs(map);
   }
 }

@@ -27,7 +27,8 @@ public final class DeliveryGate {
 
   /**
    * Returns whether a lookup of a receiver must be refused. It could name a run that started after
-   * the snapshot of its partition, in a sender whose snapshot is still to be taken.
+   * the snapshot of its partition, in a sender whose snapshot is still to be taken. So must a send
+   * to a key whose holder has refused it, because the holder's snapshot may still hold the key.
    */
   public boolean isBlocked() {
     return blockCount > 0;

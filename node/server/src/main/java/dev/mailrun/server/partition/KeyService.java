@@ -39,6 +39,7 @@ final class KeyService extends DueIndexService {
   private static final int MAX_TOKENS_IN_FLIGHT = 4_096;
   private static final int MAX_TOKENS_PER_LANE = 256;
   private static final int MAX_RECEIVERS_PER_JOB = 512;
+  private static final int FAN_OUT_MARK_VERSION = 5;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   /** Group 0 is that of the jobs. */
@@ -165,7 +166,7 @@ final class KeyService extends DueIndexService {
       receiversByLane.keySet().removeAll(active.lanes);
       receiversByLane.forEach(
           (lane, receivers) -> {
-            if (hasRoom(lane.group())) {
+            if (hasRoom(lane.group()) && !awaitsDiskSpace(bucket)) {
               new LaneAttempt(active, lane).sendDeliveries(fanOut, receivers);
             } else {
               deferBucket(active, bucket);
@@ -173,6 +174,11 @@ final class KeyService extends DueIndexService {
           });
     }
     releaseIfIdle(active);
+  }
+
+  /** The key stores a copy of an event for each subscriber that refuses it. */
+  private boolean awaitsDiskSpace(int bucket) {
+    return KeyFanOut.isSubscriberBucket(bucket) && !leadership.getReplica().hasDiskSpace();
   }
 
   /** Other keys may hold the tokens, and the ends of their lanes do not wake this one. */
@@ -229,7 +235,7 @@ final class KeyService extends DueIndexService {
       int firstSlot = leadership.getReplica().getSlots().firstSlot();
       while (deliveryCount < receivers.size() && tokenCount < MAX_TOKENS_PER_LANE) {
         KeyDelivery delivery = fanOut.createDelivery(receivers.get(deliveryCount++));
-        Command command = leadership.getDependencies().addPosition(delivery.command(), firstSlot);
+        Command command = leadership.getDependencies().addPosition(markFanOut(delivery), firstSlot);
         int eventCount = Math.max(1, command.getDeliverKeyEvents().getEventsCount());
         queue.chargeItems(eventCount);
         tokenCount +=
@@ -237,6 +243,18 @@ final class KeyService extends DueIndexService {
         router.submit(command, result -> recordAnswer(delivery.createReceipt(result)));
       }
       addTokensInFlight(lane.group(), tokenCount);
+    }
+
+    /** Lets the partition of a subscriber refuse the delivery while its disks are full. */
+    private Command markFanOut(KeyDelivery delivery) {
+      Command.Builder command = delivery.command().toBuilder();
+      command
+          .getDeliverKeyEventsBuilder()
+          .setIsFanOut(
+              KeyFanOut.isSubscriberBucket(lane.bucket())
+                  && leadership.getEngine().getPolicy().getStateMachineVersion()
+                      >= FAN_OUT_MARK_VERSION);
+      return command.build();
     }
 
     private void recordAnswer(@Nullable KeyReceipt receipt) {

@@ -8,6 +8,7 @@ import dev.mailrun.engine.command.Permission;
 import dev.mailrun.protocol.AcquirePermits;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.KeyRouting;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
@@ -223,7 +224,9 @@ public final class RequestHandler {
       recordSend(kind, refusal, 0);
       return refusal;
     }
-    if (isDelivery && !partitions.getDeliveryGate().admitDelivery()) {
+    if (isDelivery
+        ? !partitions.getDeliveryGate().admitDelivery()
+        : partitions.getDeliveryGate().isBlocked() && KeyRouting.followsRefusalOfRun(command)) {
       admission.releaseCommand(account, sizeBytes);
       return NodeResults.DELIVERIES_BLOCKED;
     }

@@ -274,6 +274,11 @@ public final class LeaderHarness implements Replica {
     machine.onLeadershipStart(term);
   }
 
+  /** Begins the window of a backup. */
+  public void blockDeliveries() {
+    partitions.getDeliveryGate().addBlock();
+  }
+
   public int getPinnedRunCount() {
     return getLeadership().getEngine().getPinnedRunCount();
   }

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 /** Accepts deliveries to runs whose IDs start with a partition index and a slash. */
 final class RecordingRouter implements CommandRouter {
   final List<String> deliveredRunIds = new ArrayList<>();
+  Command lastDelivery = Command.getDefaultInstance();
 
   /** Deliveries to these partitions time out after 3 s. */
   final Set<Integer> unavailablePartitions = new HashSet<>();
@@ -45,6 +46,7 @@ final class RecordingRouter implements CommandRouter {
           });
     } else {
       deliveredRunIds.add(command.getRunId());
+      lastDelivery = command;
       loop.schedule(
           MILLISECONDS.toNanos(5),
           () -> callback.accept(Results.create(ResultCode.RESULT_CODE_OK, "")));

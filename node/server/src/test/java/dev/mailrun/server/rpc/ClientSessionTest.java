@@ -17,6 +17,7 @@ import dev.mailrun.protocol.ClientHello;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DescribeRun;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.Query;
@@ -504,6 +505,34 @@ class ClientSessionTest {
 
     assertThat(connection.frames).isNotEmpty();
     assertThat(connection.isReading()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, RESULT_CODE_DISK_FULL", "false, RESULT_CODE_RUN_NOT_FOUND"})
+  void nearlyFullDiskRefusesTheDeliveriesOfAKeyOnlyForSubscribers(
+      boolean isFanOut, ResultCode expectedCode) throws Exception {
+    harness.diskFull = true;
+    Command.Builder delivery = Command.newBuilder().setRunId("run").setSenderPosition(1);
+    delivery.getDeliverKeyEventsBuilder().setKey("vessel").setIsFanOut(isFanOut);
+
+    sendFrame(ClientFrame.newBuilder().addRequests(Request.newBuilder().setCommand(delivery)));
+
+    assertThat(listResultCodes()).containsExactly(expectedCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, RESULT_CODE_UNAVAILABLE", "0, RESULT_CODE_QUEUED"})
+  void backupWindowBlocksASendToAKeyOnlyAfterARefusalOfItsHolder(
+      long holderInstanceId, ResultCode expectedCode) throws Exception {
+    harness.blockDeliveries();
+    Command.Builder send =
+        Keys.createSend("parcel", TestCommands.createSend("").getSend().toBuilder(), true)
+            .toBuilder();
+    send.getSendBuilder().getKeyBuilder().setInstanceId(holderInstanceId);
+
+    sendFrame(ClientFrame.newBuilder().addRequests(Request.newBuilder().setCommand(send)));
+
+    assertThat(listResultCodes()).containsExactly(expectedCode);
   }
 
   @Test
