@@ -1,6 +1,7 @@
 package dev.mailrun.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
@@ -69,6 +70,19 @@ class ForkTest {
     fork.forEach(copy -> copies.forkAgain(copy, "again", false));
 
     assertThat(startFork(fork)).isNotEqualTo(firstId);
+  }
+
+  @Test
+  void directoryOfAStartedForkIsRefusedUnderItsOwnName() {
+    startCluster(1);
+    List<SimulatedNode> fork = forkAllNodes();
+    fork.forEach(copy -> copies.forkAgain(copy, "rollback", false));
+    startFork(fork);
+    fork.forEach(SimulatedNode::losePower);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> copies.forkAgain(fork.getFirst(), "rollback", false))
+        .withMessageContaining("has already run in a fork named rollback");
   }
 
   /** Returns the fork's ID. */

@@ -101,7 +101,10 @@ public record Fork(
     }
   }
 
-  /** Rewrites {@code directory}, and returns its node. Repeating the call changes nothing. */
+  /**
+   * Rewrites {@code directory}, and returns its node. Repeating the call changes nothing, and is
+   * refused once the node has started: that fork may have released its timeouts.
+   */
   public NodeInfo applyTo(
       DataDirectory directory, int stateMachineVersion, RandomGenerator random) {
     var files = new MembershipFiles(directory);
@@ -130,6 +133,11 @@ public record Fork(
           membership.toBuilder().clearForkedNodeIds().addAllForkedNodeIds(liveNodeIds).build(),
           SettingsEdits.holdTimeoutsOfCopy(map, stateMachineVersion, acceptsDataLoss),
           random.nextLong(1, Long.MAX_VALUE));
+    } else if (directory.getOrigin() != DataDirectory.Origin.FORK
+        || !map.getSettings().getTimeoutsHeld()) {
+      throw new IllegalArgumentException(
+          "%s has already run in a fork named %s; choose another name to fork it again"
+              .formatted(directory.getDisk(), name));
     } else if (!addressesByNodeId.equals(MapForks.indexAddresses(map))) {
       throw new IllegalArgumentException(
           "%s already belongs to a fork named %s, with other addresses; choose another name"
