@@ -61,8 +61,9 @@ class Codec:
             node = _PARSER.decode(text) if text else None
         except (ValueError, ArithmeticError, RecursionError) as error:
             self._raise_error(f"it is not valid JSON: {error}")
+        unknown_fields = UnknownFields.IGNORE_IF_NULL if is_strict else UnknownFields.IGNORE
         try:
-            return self._decoder(node, _get_rules(is_strict, is_lenient))
+            return self._decoder(node, Rules(unknown_fields, is_lenient, {}))
         except FieldError as error:
             self._raise_error(error.describe_error())
         except (ValueError, RecursionError) as error:
@@ -124,11 +125,6 @@ def _check_dataclasses(value: Any) -> None:
         except FieldError as error:
             error.prepend_path(segment)
             raise
-
-
-@functools.cache
-def _get_rules(is_strict: bool, is_lenient: bool) -> Rules:
-    return Rules(UnknownFields.IGNORE_IF_NULL if is_strict else UnknownFields.IGNORE, is_lenient)
 
 
 def _create_object(members: list[tuple[str, Any]]) -> dict[str, Any]:

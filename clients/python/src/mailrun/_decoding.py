@@ -1,6 +1,7 @@
 """Converts parsed JSON to a declared type. It never invents or drops a value."""
 
 import base64
+import copy
 import dataclasses
 import math
 import re
@@ -8,8 +9,8 @@ import types
 import typing
 from collections.abc import Callable
 from datetime import date, datetime
-from decimal import Decimal
-from enum import Enum, auto
+from decimal import ROUND_HALF_EVEN, Context, Decimal
+from enum import Enum, EnumMeta, auto
 from typing import Any, Literal, NamedTuple, NewType
 from uuid import UUID
 
@@ -28,6 +29,16 @@ class Rules(NamedTuple):
     unknown_fields: UnknownFields
     is_lenient: bool
     """Whether to accept what release 0.4.0 accepted, although that changes the value."""
+    selections: dict[tuple[object, int, UnknownFields], "_Selection | FieldError"]
+    """The outcomes within one payload, by union and `id` of the node. Without them, each member of
+    a recursive union would try all members at each level below it."""
+
+
+class _Selection(NamedTuple):
+    """How to decode a node of a union. A value is not shared, as a constructor may change it."""
+
+    member_index: int
+    unknown_fields: UnknownFields
 
 
 Decoder = Callable[[Any, Rules], Any]
@@ -116,10 +127,21 @@ def _require_type(node: Any, *json_types: type) -> Any:
 
 def _decode_float(node: Any, rules: Rules) -> float:
     number = float(Decimal(_require_type(node, Decimal, int)))
-    must_be_exact = type(node) is int or (number == 0 and not rules.is_lenient)
-    if not math.isfinite(number) or (must_be_exact and Decimal.from_float(number) != node):
+    if type(node) is int:
+        is_accepted = Decimal.from_float(number) == node
+    else:
+        is_accepted = math.isfinite(number) and (rules.is_lenient or _has_same_digits(node, number))
+    if not is_accepted:
         raise FieldError("a float cannot hold the number")
     return number
+
+
+def _has_same_digits(written: Decimal, number: float) -> bool:
+    """Accepts the shortest decimal of `number`, and its exact value at any precision."""
+    if Decimal(repr(number)) == written:
+        return True
+    context = Context(prec=len(written.as_tuple().digits), rounding=ROUND_HALF_EVEN, traps=[])
+    return context.create_decimal_from_float(number) == written
 
 
 def _decode_datetime(node: Any, rules: Rules) -> object:
@@ -207,25 +229,49 @@ def _create_union_decoder(member_types: tuple[Any, ...], members: list[Decoder])
                 continue
         return values_by_index
 
+    def select_member(
+        node: Any, values_by_index: dict[int, Any], rules: Rules, is_exact_fit: bool
+    ) -> int:
+        if not values_by_index:
+            raise FieldError("the value fits no member of the union")
+        first_index, *other_indexes = values_by_index
+        if not other_indexes:
+            if not is_exact_fit and not rules.is_lenient:
+                require_no_dropped_field(node, member_types[first_index], member_types)
+            return first_index
+        if any(values_by_index[index] != values_by_index[first_index] for index in other_indexes):
+            raise FieldError("the value fits several members of the union; add a Literal field")
+        # The order of the members must not decide: a cache takes `A | B` and `B | A` for one type.
+        return min(
+            values_by_index,
+            key=lambda i: (type(values_by_index[i]) is not type(node), repr(values_by_index[i])),
+        )
+
     def decode_union(node: Any, rules: Rules) -> Any:
         if node is None and is_optional:
             return None
         if len(others) == 1:
             return next(iter(others.values()))(node, rules)
-        values_by_index = find_values(node, rules._replace(unknown_fields=UnknownFields.REFUSE))
+        key = (decode_union, id(node), rules.unknown_fields)
+        selection = rules.selections.get(key)
+        if isinstance(selection, FieldError):
+            raise copy.copy(selection)
+        if selection is not None:
+            member = others[selection.member_index]
+            return member(node, rules._replace(unknown_fields=selection.unknown_fields))
+        member_rules = rules._replace(unknown_fields=UnknownFields.REFUSE)
+        values_by_index = find_values(node, member_rules)
         if not values_by_index and rules.unknown_fields is not UnknownFields.REFUSE:
-            values_by_index = find_values(node, rules)
-            if len(values_by_index) == 1 and not rules.is_lenient:
-                require_no_dropped_field(node, member_types[min(values_by_index)], member_types)
-        values = list(values_by_index.values())
-        if not values:
-            raise FieldError("the value fits no member of the union")
-        if any(value != values[0] for value in values):
-            raise FieldError("the value fits several members of the union; add a Literal field")
-        if len(values) == 1:
-            return values[0]
-        # The order of the members must not decide: a cache takes `A | B` and `B | A` for one type.
-        return min(values, key=lambda value: (type(value) is not type(node), repr(value)))
+            member_rules = rules
+            values_by_index = find_values(node, member_rules)
+        is_exact_fit = member_rules.unknown_fields is UnknownFields.REFUSE
+        try:
+            index = select_member(node, values_by_index, rules, is_exact_fit)
+        except FieldError as error:
+            rules.selections[key] = copy.copy(error)
+            raise
+        rules.selections[key] = _Selection(index, member_rules.unknown_fields)
+        return values_by_index[index]
 
     return decode_union
 
@@ -233,6 +279,10 @@ def _create_union_decoder(member_types: tuple[Any, ...], members: list[Decoder])
 def _is_optional(value_type: Any) -> bool:
     is_union = typing.get_origin(value_type) in (typing.Union, types.UnionType)
     return is_union and type(None) in typing.get_args(value_type)
+
+
+def _is_choice(value_type: Any) -> bool:
+    return typing.get_origin(value_type) is Literal or isinstance(value_type, EnumMeta)
 
 
 def _create_class_decoder(cls: Any, dataclass_decoders: dict[type, Decoder]) -> Decoder:
@@ -271,6 +321,7 @@ def _create_class_decoder(cls: Any, dataclass_decoders: dict[type, Decoder]) -> 
         return instance
 
     dataclass_decoders[cls] = decode_dataclass
-    for name, field in fields.items():
+    # A wrong member of a union then fails before it decodes its other fields.
+    for name, field in sorted(fields.items(), key=lambda item: not _is_choice(hints[item[1].name])):
         members.append((name, field, create_decoder(hints[field.name], dataclass_decoders)))
     return decode_dataclass

@@ -18,6 +18,8 @@ class _Coverage:
 
     declared_paths: set[Path] = field(default_factory=set)
     unknown_paths: set[Path] = field(default_factory=set)
+    visited_unions: dict[tuple[int, int], object] = field(default_factory=dict)
+    """The types by `id` of type and node. Several members of a recursive union lead to each."""
     mismatched_literal_paths: set[Path] = field(default_factory=set)
 
 
@@ -28,6 +30,8 @@ def require_no_dropped_field(node: Any, selected_type: Any, member_types: tuple[
     """
     selected = _compute_coverage(selected_type, node)
     for member_type in member_types:
+        if member_type is selected_type:
+            continue
         other = _compute_coverage(member_type, node)
         dropped_paths = other.declared_paths & (selected.unknown_paths - selected.declared_paths)
         if dropped_paths and other.mismatched_literal_paths.isdisjoint(selected.declared_paths):
@@ -58,8 +62,13 @@ def _add_paths(value_type: Any, node: Any, path: Path, coverage: _Coverage) -> N
     elif origin is typing.Annotated:
         _add_paths(arguments[0], node, path, coverage)
     elif origin in (typing.Union, types.UnionType):
+        key = (id(value_type), id(node))
+        # Equal scalars can be one object, and have no members.
+        if type(node) not in (dict, list) or key in coverage.visited_unions:
+            return
+        coverage.visited_unions[key] = value_type
         # A Literal inside a nested union excludes only a member of that union.
-        nested = _Coverage(coverage.declared_paths, coverage.unknown_paths)
+        nested = _Coverage(coverage.declared_paths, coverage.unknown_paths, coverage.visited_unions)
         for argument in arguments:
             _add_paths(argument, node, path, nested)
     elif origin in (list, tuple) and arguments and type(node) is list:
