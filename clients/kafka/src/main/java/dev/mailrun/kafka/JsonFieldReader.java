@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.sdk.internal.codec.JsonFactories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -20,9 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class JsonFieldReader {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final JsonFactory FACTORY =
-      JsonFactory.builder()
+      JsonFactories.createBuilder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)

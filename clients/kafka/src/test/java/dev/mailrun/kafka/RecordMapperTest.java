@@ -49,6 +49,24 @@ class RecordMapperTest {
     return createRecord(1, "zürich".getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
   }
 
+  /** Jackson's hash adds the groups of 4 bytes behind the first 12, so these keys have one hash. */
+  @Test
+  void mapsARecordWhoseKeysHaveOneHash() {
+    var value = new StringBuilder("{");
+    for (int number = 1_000; number < 5_000; number++) {
+      String digits = Integer.toString(number);
+      value.append("\"warehouse-1/").append(digits);
+      digits.chars().forEach(digit -> value.append((char) ('z' - digit + '0')));
+      value.append("\":1,");
+    }
+    value.append("\"id\":\"a\"}");
+
+    Command send =
+        createMapper("--run-id={/id} --event-name=scan").createSend(createRecord(value.toString()));
+
+    assertThat(send).extracting(Command::getRunId).isEqualTo("a");
+  }
+
   @Test
   void expandsEveryKindOfPlaceholderAndKeepsThePayload() {
     String value =

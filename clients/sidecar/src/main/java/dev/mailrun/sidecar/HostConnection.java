@@ -1,9 +1,9 @@
 package dev.mailrun.sidecar;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.mailrun.sdk.internal.codec.JsonFactories;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -27,7 +27,7 @@ final class HostConnection {
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
-          JsonFactory.builder()
+          JsonFactories.createBuilder()
               .streamReadConstraints(
                   StreamReadConstraints.builder().maxStringLength(MAX_FRAME_BYTES).build())
               .build());

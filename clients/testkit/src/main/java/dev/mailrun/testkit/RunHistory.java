@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.RunDescription;
+import dev.mailrun.sdk.internal.codec.JsonFactories;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,8 @@ import java.util.List;
  */
 record RunHistory(RunDescription run, List<HistoryEntry> entries) {
   private static final int EXPORT_VERSION = 1;
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(JsonFactories.createBuilder().build());
 
   /** Throws {@link IllegalArgumentException} if {@code json} is not a complete export. */
   static RunHistory parseJson(String json) {

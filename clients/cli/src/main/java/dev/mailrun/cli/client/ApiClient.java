@@ -1,6 +1,5 @@
 package dev.mailrun.cli.client;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.sdk.internal.codec.JsonFactories;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -57,7 +57,7 @@ public final class ApiClient implements AutoCloseable {
   /** Keeps every digit of users' numbers. */
   private static final ObjectMapper JSON =
       JsonMapper.builder(
-              JsonFactory.builder()
+              JsonFactories.createBuilder()
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
                           .maxNumberLength(Limits.MAX_PAYLOAD_BYTES)

@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DatabindContext;
 import tools.jackson.databind.DeserializationContext;
@@ -42,9 +43,15 @@ import tools.jackson.databind.json.JsonMapper;
  * Jackson 3. The value passes between the two libraries as JSON text.
  */
 final class Jackson3Bridge {
-  /** Maps the nested values that such code reads or writes through its context. */
+  /**
+   * Maps the nested values that such code reads or writes through its context. It has no table of
+   * names, as {@link JsonFactories} explains.
+   */
   static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              tools.jackson.core.json.JsonFactory.builder()
+                  .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .build())
           .findAndAddModules()
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)

@@ -38,7 +38,7 @@ public final class StrictJson {
             .maxNameLength(Limits.MAX_PAYLOAD_BYTES)
             .build();
     // Jackson's default pool is a ThreadLocal, which a handler's thread clears after each task.
-    return JsonFactory.builder()
+    return JsonFactories.createBuilder()
         .streamReadConstraints(readLimits)
         .recyclerPool(new StripedBufferPool())
         .build();

@@ -11,6 +11,7 @@ import dev.mailrun.sdk.PayloadCodec;
 import dev.mailrun.sdk.PayloadDecodeException;
 import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.EmptyOptionals;
+import dev.mailrun.sdk.internal.codec.JsonFactories;
 import dev.mailrun.sdk.internal.codec.Payloads;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ final class LenientJson {
   }
 
   private static JsonMapper.Builder createMapperBuilder() {
-    return JsonMapper.builder()
+    return JsonMapper.builder(JsonFactories.createBuilder().build())
         .addModule(new JavaTimeModule())
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
