@@ -136,6 +136,12 @@ final class KafkaProperties {
           Object millis = ConfigDef.parseType("metadata.max.age.ms", age, ConfigDef.Type.LONG);
           return Math.min((Long) millis, MAX_METADATA_AGE_MILLIS);
         });
+    // The unread records of a paused partition retain the whole response that they came in, and
+    // each partition can retain another one.
+    consumerValues.putIfAbsent(
+        "fetch.max.bytes",
+        values.getOrDefault(
+            "max.partition.fetch.bytes", ConsumerConfig.DEFAULT_MAX_PARTITION_FETCH_BYTES));
     return new KafkaConsumer<>(consumerValues, deserializer, deserializer);
   }
 

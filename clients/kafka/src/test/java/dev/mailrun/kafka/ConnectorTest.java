@@ -613,6 +613,32 @@ class ConnectorTest {
   }
 
   @Test
+  void theResponseThatAPausedPartitionRetainsHasTheSizeOfOnePartitionsFetch() throws Exception {
+    int partitionCount = 8;
+    broker.createTopic(topic, partitionCount, Map.of());
+    try (var producer = broker.createProducer(Map.of("compression.type", "none"))) {
+      for (int index = 0; index < 100 * partitionCount; index++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(topic, index % partitionCount, "a", "1".repeat(10_000)));
+      }
+    }
+    var deserializer = new BoundedDeserializer(Long.MAX_VALUE, () -> {});
+    try (var consumer =
+        new KafkaProperties(null, broker.address, topic).createConsumer(deserializer)) {
+      consumer.assign(broker.readEndOffsets(topic).keySet());
+      consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
+      waitUntil("the first records", () -> !consumer.poll(Duration.ofMillis(100)).isEmpty());
+
+      // The poll may have begun to receive a second response.
+      assertThat(consumer.metrics().values())
+          .filteredOn(metric -> metric.metricName().name().equals("incoming-byte-total"))
+          .isNotEmpty()
+          .allSatisfy(metric -> assertThat((Double) metric.metricValue()).isLessThan(3 << 20));
+    }
+  }
+
+  @Test
   void reportsEvictedRecordsThatCompactionHasRemoved() throws Exception {
     broker.createTopic(topic, 1, Map.of("min.cleanable.dirty.ratio", "0"));
     client.start("uncompacted", "w", null);
