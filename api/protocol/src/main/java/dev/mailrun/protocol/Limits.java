@@ -63,6 +63,9 @@ public final class Limits {
   /** The most sends that one request carries after its first. */
   public static final int MAX_FOLLOWING_SENDS = 767;
 
+  /** The most elements of {@code SendEvent.preceding_names}. */
+  public static final int MAX_PRECEDING_NAMES = 32;
+
   /** A run recognizes the request token of a hold or release for at least this long. */
   public static final long HOLD_TOKEN_RETENTION_MILLIS = 600_000;
 

@@ -8,6 +8,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_CLOSED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNAVAILABLE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -47,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A target may later accept a record that it has refused. So the refusal is committed before the
  * dead letter is written and the queue goes on, and a {@link Lease} stops the former owners. Each
- * further send of a batch names its predecessor, so that none is stored behind a refused one.
+ * further send of a batch lists the event names before it, so that none is stored behind one whose
+ * name is closed.
  */
 final class Forwarder {
   /** The sends in flight, which the partitions of Mailrun share equally. */
@@ -73,7 +75,7 @@ final class Forwarder {
     /** Accepts no send behind one whose result {@link #isRepeated}. It calls back later. */
     void submitSends(List<Command> sends, Consumer<List<CommandResult>> callback);
 
-    /** Returns whether the state machine version has {@code predecessor_reference_id}. */
+    /** Returns whether the state machine version has {@code preceding_names}. */
     boolean checksPredecessors();
 
     int getPartitionIndex(String runId);
@@ -506,22 +508,28 @@ final class Forwarder {
     int maxCount = queue.failureCount > 0 ? 1 : Limits.MAX_FOLLOWING_SENDS + 1;
     int queuedCount = queue.records.size();
     List<Command> sends = new ArrayList<>(Math.min(queuedCount, maxCount));
+    List<String> precedingNames = new ArrayList<>(1);
     int weight = 0;
     for (PendingRecord record : queue.records) {
       Command send = requireNonNull(record.send);
+      String name = send.getSend().getName();
       if (sends.isEmpty()) {
         // A send with a start begins a new request, and the later ones find the run anyway.
         sends.add(addStart(send));
       } else if (cluster.checksPredecessors()) {
-        sends.add(addPredecessor(send, sends.getLast()));
-      } else if (send.getSend().getName().equals(sends.getLast().getSend().getName())) {
+        sends.add(addPrecedingNames(send, precedingNames));
+      } else if (name.equals(sends.getLast().getSend().getName())) {
         // A closed name refuses all sends of such a request.
         sends.add(send);
       } else {
         break;
       }
       weight += 1 + (int) (record.sizeBytes / BYTES_PER_SEND);
-      if (weight >= maxCount) {
+      // A longer name is never accepted, and would make the later sends invalid too.
+      if (!precedingNames.contains(name) && name.getBytes(UTF_8).length <= Limits.MAX_NAME_BYTES) {
+        precedingNames.add(name);
+      }
+      if (weight >= maxCount || precedingNames.size() > Limits.MAX_PRECEDING_NAMES) {
         break;
       }
     }
@@ -544,11 +552,8 @@ final class Forwarder {
         });
   }
 
-  private static Command addPredecessor(Command send, Command predecessor) {
-    String referenceId = predecessor.getSend().getReferenceId();
-    return send.toBuilder()
-        .setSend(send.getSend().toBuilder().setPredecessorReferenceId(referenceId))
-        .build();
+  private static Command addPrecedingNames(Command send, List<String> names) {
+    return send.toBuilder().setSend(send.getSend().toBuilder().addAllPrecedingNames(names)).build();
   }
 
   private Command addStart(Command send) {
@@ -569,8 +574,10 @@ final class Forwarder {
     int lastStoredIndex = -1;
     for (int index = 0; index < results.size(); index++) {
       records.next().isInDoubt |= results.get(index).getCode() == RESULT_CODE_UNKNOWN;
+      // The original of a duplicate may precede the whole batch.
+      Outcome outcome = getOutcome(results.get(index));
       lastStoredIndex =
-          getOutcome(results.get(index)) == Outcome.DEAD_LETTER ? lastStoredIndex : index;
+          outcome == Outcome.ACCEPTED || outcome == Outcome.QUEUED ? index : lastStoredIndex;
     }
     // Until then, a former owner could still deliver a record that this attempt finds refused.
     boolean isExclusive = queue.source.backlog.lease.isExclusive(startNanos);

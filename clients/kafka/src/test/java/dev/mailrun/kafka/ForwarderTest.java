@@ -3,8 +3,10 @@ package dev.mailrun.kafka;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_EVENT_CLOSED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PERMISSION_DENIED;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PREDECESSOR_MISSING;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUOTA_EXCEEDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_RUN_NOT_FOUND;
@@ -17,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.KeyAddress;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Results;
 import dev.mailrun.protocol.SendEvent;
@@ -24,6 +27,7 @@ import dev.mailrun.transport.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -77,27 +81,39 @@ class ForwarderTest {
 
     private List<CommandResult> applySends(List<Command> sends) {
       List<CommandResult> results = new ArrayList<>();
+      Set<String> closedNames = new HashSet<>();
       boolean isStopped = false;
       for (Command send : sends) {
-        results.add(isStopped ? results.getLast() : Results.create(applySend(send), ""));
-        isStopped = Forwarder.isRepeated(results.getLast());
+        results.add(
+            isStopped ? results.getLast() : Results.create(applySend(send, closedNames), ""));
+        // Only the engine's rule stops the sends behind this result within a request.
+        isStopped =
+            Forwarder.isRepeated(results.getLast())
+                && results.getLast().getCode() != RESULT_CODE_PREDECESSOR_MISSING;
       }
       return results;
     }
 
-    private ResultCode applySend(Command send) {
+    /** {@code closedNames} are those that the request has found closed so far. */
+    private ResultCode applySend(Command send, Set<String> closedNames) {
+      List<String> precedingNames = send.getSend().getPrecedingNamesList();
+      if (precedingNames.size() > Limits.MAX_PRECEDING_NAMES
+          || precedingNames.stream().anyMatch(name -> name.length() > Limits.MAX_NAME_BYTES)) {
+        return RESULT_CODE_INVALID_ARGUMENT;
+      }
       Set<Integer> mailbox = mailboxes.computeIfAbsent(send.getRunId(), _ -> new LinkedHashSet<>());
       int offset = Integer.parseInt(send.getSend().getReferenceId());
       if (mailbox.contains(offset)) {
         return RESULT_CODE_DUPLICATE;
       }
       ResultCode code = responder.apply(send);
-      String predecessorId = send.getSend().getPredecessorReferenceId();
+      if (code == RESULT_CODE_EVENT_CLOSED) {
+        closedNames.add(send.getSend().getName());
+      }
       if ((code == RESULT_CODE_ACCEPTED || code == RESULT_CODE_UNKNOWN)
           && checksPredecessors
-          && !predecessorId.isEmpty()
-          && !mailbox.contains(Integer.parseInt(predecessorId))) {
-        return ResultCode.RESULT_CODE_PREDECESSOR_MISSING;
+          && precedingNames.stream().anyMatch(closedNames::contains)) {
+        return RESULT_CODE_PREDECESSOR_MISSING;
       }
       if (code == RESULT_CODE_ACCEPTED || (code == RESULT_CODE_UNKNOWN && random.nextBoolean())) {
         mailbox.add(offset);
@@ -164,8 +180,24 @@ class ForwarderTest {
       forwarder.addRecords(backlog, records);
     }
 
+    /** Reads records for the target "run". Each of {@code events} is NAME/REFERENCE_ID. */
+    void readEvents(List<String> events) {
+      List<PendingRecord> records = new ArrayList<>();
+      for (String event : events) {
+        String[] parts = event.split("/", 2);
+        var send = SendEvent.newBuilder().setName(parts[0]).setReferenceId(parts[1]);
+        records.add(createRecord(nextOffset++, "run", send));
+      }
+      backlog.addRecords(records, new OffsetAndMetadata(nextOffset));
+      forwarder.addRecords(backlog, records);
+    }
+
     PendingRecord createRecord(int offset, String runId) {
-      var send = SendEvent.newBuilder().setReferenceId(Integer.toString(offset));
+      return createRecord(
+          offset, runId, SendEvent.newBuilder().setReferenceId(Integer.toString(offset)));
+    }
+
+    PendingRecord createRecord(int offset, String runId, SendEvent.Builder send) {
       if (runId.equals("alternating")) {
         send.setName("event-" + offset % 2);
       }
@@ -370,6 +402,54 @@ class ForwarderTest {
     new Instance().readRecords(List.of("alternating", "alternating"));
     advanceMillis(100);
     assertThat(mailboxes.get("alternating")).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESULT_CODE_EVENT_CLOSED", "RESULT_CODE_INVALID_ARGUMENT"})
+  void aDuplicateBehindARefusalLetsNoRecordOvertakeAnother(ResultCode code) {
+    responder = send -> send.getSend().getName().equals("payment") ? code : RESULT_CODE_ACCEPTED;
+    var instance = new Instance();
+    instance.readEvents(List.of("scan/1", "payment/0", "scan/2", "scan/1", "scan/3"));
+    advanceMillis(100);
+    instance.commitBacklog();
+
+    assertThat(mailboxes.get("run")).containsExactly(1, 2, 3);
+    assertThat(deadLetters).hasSize(1);
+  }
+
+  @Test
+  void manyOrOversizedNamesInvalidateNoLaterRecord() {
+    String oversizedName = "n".repeat(Limits.MAX_NAME_BYTES + 1);
+    responder =
+        send ->
+            send.getSend().getName().equals(oversizedName)
+                ? RESULT_CODE_INVALID_ARGUMENT
+                : RESULT_CODE_ACCEPTED;
+    new Instance()
+        .readEvents(
+            IntStream.range(0, 100)
+                .mapToObj(index -> (index == 0 ? oversizedName : "name-" + index) + "/" + index)
+                .toList());
+    advanceMillis(1_000);
+
+    assertThat(mailboxes.get("run")).hasSize(99);
+    assertThat(deadLetters).hasSize(1);
+  }
+
+  @Test
+  void aDuplicateDoesNotMakeARefusalFinalWhileAFormerOwnerMaySend() {
+    responder =
+        send ->
+            send.getSend().getName().equals("payment")
+                ? RESULT_CODE_EVENT_CLOSED
+                : RESULT_CODE_ACCEPTED;
+    var instance = new Instance(true);
+    instance.backlog.lease.renew(loop.getNanoTime() + DAYS.toNanos(1));
+    instance.readEvents(List.of("scan/1", "payment/0", "scan/1"));
+    advanceMillis(14_000);
+    instance.commitBacklog();
+
+    assertThat(deadLetters).isEmpty();
   }
 
   @Test

@@ -51,18 +51,13 @@ final class KeySends {
 
   private KeySends() {}
 
-  /** Returns {@code send} with the reference IDs under which a run stores the key's events. */
+  /** Returns {@code send} with the reference ID under which a run stores the key's events. */
   static SendEvent scopeReference(SendEvent send) {
     if (!send.hasKey()) {
       return send;
     }
-    String key = send.getKey().getKey();
-    SendEvent.Builder scoped =
-        send.toBuilder().setReferenceId(Keys.formatReference(key, send.getReferenceId()));
-    if (!send.getPredecessorReferenceId().isEmpty()) {
-      scoped.setPredecessorReferenceId(Keys.formatReference(key, send.getPredecessorReferenceId()));
-    }
-    return scoped.build();
+    String referenceId = Keys.formatReference(send.getKey().getKey(), send.getReferenceId());
+    return send.toBuilder().setReferenceId(referenceId).build();
   }
 
   static CommandResult applyToHolder(Run run, Command command, LogContext context) {
@@ -86,8 +81,6 @@ final class KeySends {
     CommandResult refusal;
     if (address.getEpoch() != 0) {
       refusal = createRedirection(KeyRoute.getDefaultInstance());
-    } else if (address.getBuffer() && !command.getSend().getPredecessorReferenceId().isEmpty()) {
-      refusal = Sends.PREDECESSOR_MISSING;
     } else {
       refusal =
           address.getBuffer() ? Sends.checkQuota(0, command.getSend(), context) : KEY_NOT_FOUND;
@@ -108,10 +101,6 @@ final class KeySends {
             : KeyRecords.ID_IN_USE;
     if (answer != null) {
       return Outcome.unchanged(answer);
-    }
-    String predecessorId = send.getPredecessorReferenceId();
-    if (!predecessorId.isEmpty() && KeyReferences.findReference(key, predecessorId) == null) {
-      return Outcome.unchanged(Sends.PREDECESSOR_MISSING);
     }
     answer = Sends.checkQuota(key.record.getUnreadBytes(), send, context);
     if (answer != null) {

@@ -190,6 +190,12 @@ public final class SendHandler extends RunCommandHandler {
       check(!send.hasStart(), "A send to a key cannot start a run");
     }
     checkText("earlierReferenceId", send.getEarlierReferenceId(), Limits.MAX_NAME_BYTES);
+    check(
+        send.getPrecedingNamesCount() <= Limits.MAX_PRECEDING_NAMES,
+        "precedingNames has more than " + Limits.MAX_PRECEDING_NAMES + " elements");
+    for (int index = 0; index < send.getPrecedingNamesCount(); index++) {
+      checkText("precedingNames", send.getPrecedingNames(index), Limits.MAX_NAME_BYTES);
+    }
     if (send.hasStart()) {
       check(
           send.getTargetInstanceId() == 0
@@ -211,10 +217,11 @@ public final class SendHandler extends RunCommandHandler {
     return queue.getUnreadCount() > 0 && !run.events.isInline(queue.getTailSequence());
   }
 
-  /** Reads the reference ID, and the original event or else the tail of the name's queue. */
+  /** Reads the reference ID, and the original event or else the names and the tail of the queue. */
   static void readSendItems(Mailbox mailbox, SendEvent send) {
     long sequence = mailbox.findSequence(send.getReferenceId());
     if (sequence == 0) {
+      var unused = Sends.hasClosedPrecedingName(mailbox, send);
       NameQueue queue = mailbox.getQueue(send.getName());
       sequence = queue.getUnreadCount() == 0 ? 0 : queue.getTailSequence();
     }

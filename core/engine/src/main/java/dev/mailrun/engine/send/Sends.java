@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts, deduplicates or refuses an event. */
 public final class Sends {
-  static final CommandResult PREDECESSOR_MISSING =
-      Results.create(RESULT_CODE_PREDECESSOR_MISSING, "The receiver lacks the preceding event");
+  private static final CommandResult PREDECESSOR_MISSING =
+      Results.create(RESULT_CODE_PREDECESSOR_MISSING, "The name of a preceding event is closed");
 
   private Sends() {}
 
@@ -180,8 +180,7 @@ public final class Sends {
           : RunResults.createRefusal(
               RESULT_CODE_EVENT_CLOSED, "A timeout closed the event name", run);
     }
-    String predecessorId = send.getPredecessorReferenceId();
-    if (!predecessorId.isEmpty() && run.mailbox.findSequence(predecessorId) == 0) {
+    if (hasClosedPrecedingName(run.mailbox, send)) {
       return PREDECESSOR_MISSING;
     }
     refusal = context.deliveries().checkEarlierQuotaRefusal(run, send);
@@ -197,6 +196,15 @@ public final class Sends {
       context.deliveries().recordQuotaRefusal(run, send);
     }
     return refusal;
+  }
+
+  static boolean hasClosedPrecedingName(Mailbox mailbox, SendEvent send) {
+    for (int index = 0; index < send.getPrecedingNamesCount(); index++) {
+      if (!mailbox.isNameOpen(send.getPrecedingNames(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

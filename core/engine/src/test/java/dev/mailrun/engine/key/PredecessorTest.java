@@ -1,53 +1,86 @@
 package dev.mailrun.engine.key;
 
+import static dev.mailrun.engine.Commands.createSend;
+import static dev.mailrun.engine.Commands.createWait;
 import static dev.mailrun.protocol.KeyOperation.KEY_OPERATION_CLAIM;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_ACCEPTED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.mailrun.protocol.ResultCode.RESULT_CODE_INVALID_ARGUMENT;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_PREDECESSOR_MISSING;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_QUEUED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.engine.CommandHandlers;
+import dev.mailrun.engine.TestRun;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.ResultCode;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** Sends that name a predecessor, for each kind of receiver. */
+/** Sends that list the event names of their predecessors. */
 class PredecessorTest extends KeyTestBase {
   @Test
-  void runStoresASendOnlyBehindItsPredecessor() {
+  void runStoresNoSendBehindAClosedName() {
     verifyPredecessors(
-        referenceId -> {
-          Command.Builder send = Command.newBuilder().setRunId(run.runId());
-          send.getSendBuilder().setName("scan").setReferenceId(referenceId);
-          return send.build();
-        },
-        RESULT_CODE_ACCEPTED);
+        run,
+        referenceId ->
+            Command.newBuilder()
+                .setRunId(run.runId())
+                .setSend(createSend("scan", referenceId))
+                .build());
   }
 
   @Test
-  void holderStoresASendOnlyBehindItsPredecessor() {
-    startMember("holder", KEY_OPERATION_CLAIM);
-
-    verifyPredecessors(referenceId -> route(referenceId, true), RESULT_CODE_ACCEPTED);
+  void holderStoresNoSendBehindAClosedName() {
+    verifyPredecessors(
+        startMember("holder", KEY_OPERATION_CLAIM), referenceId -> route(referenceId, true));
   }
 
   @Test
-  void keyBuffersASendOnlyBehindItsPredecessor() {
-    verifyPredecessors(referenceId -> route(referenceId, true), RESULT_CODE_QUEUED);
+  void keyWithoutAHolderBuffersEverySend() {
+    assertThat(applySend(route("r1", true), "payment")).isEqualTo(RESULT_CODE_QUEUED);
+    assertThat(applySend(route("r2", true), "payment", "scan")).isEqualTo(RESULT_CODE_QUEUED);
   }
 
-  private void verifyPredecessors(Function<String, Command> createSend, ResultCode storedCode) {
-    assertThat(applySend(createSend.apply("r2"), "r1")).isEqualTo(RESULT_CODE_PREDECESSOR_MISSING);
-    assertThat(applySend(createSend.apply("r1"), "")).isEqualTo(storedCode);
-    assertThat(applySend(createSend.apply("r3"), "r2")).isEqualTo(RESULT_CODE_PREDECESSOR_MISSING);
-    assertThat(applySend(createSend.apply("r2"), "r1")).isEqualTo(storedCode);
-    assertThat(applySend(createSend.apply("r2"), "absent")).isEqualTo(RESULT_CODE_DUPLICATE);
+  @Test
+  void precedingNamesAreBounded() {
+    String[] names = new String[Limits.MAX_PRECEDING_NAMES + 1];
+    Arrays.setAll(names, index -> "name-" + index);
+
+    assertThat(CommandHandlers.validateCommand(addNames(route("r1", true), names)))
+        .extracting(CommandResult::getCode)
+        .isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
+    String longName = "n".repeat(Limits.MAX_NAME_BYTES + 1);
+    assertThat(CommandHandlers.validateCommand(addNames(route("r1", true), longName)))
+        .extracting(CommandResult::getCode)
+        .isEqualTo(RESULT_CODE_INVALID_ARGUMENT);
   }
 
-  private ResultCode applySend(Command send, String predecessorId) {
+  private void verifyPredecessors(TestRun receiver, Function<String, Command> createScan) {
+    assertThat(applySend(createScan.apply("r1"), "payment")).isEqualTo(RESULT_CODE_ACCEPTED);
+    receiver.openWait(createWait("payment").setTimeoutMs(0).setCloseOnTimeout(true));
+    advanceTime(1);
+
+    assertThat(applySend(createScan.apply("r2"), "payment"))
+        .isEqualTo(RESULT_CODE_PREDECESSOR_MISSING);
+    assertThat(applySend(createScan.apply("r1"), "payment", "scan"))
+        .isEqualTo(RESULT_CODE_DUPLICATE);
+    assertThat(applySend(createScan.apply("r3"), "scan", "payment"))
+        .isEqualTo(RESULT_CODE_PREDECESSOR_MISSING);
+    assertThat(applySend(createScan.apply("r2"), "scan")).isEqualTo(RESULT_CODE_ACCEPTED);
+  }
+
+  private ResultCode applySend(Command send, String... precedingNames) {
+    return partition.apply(addNames(send, precedingNames)).getCode();
+  }
+
+  private static Command addNames(Command send, String... precedingNames) {
     Command.Builder command = send.toBuilder();
-    command.getSendBuilder().setPredecessorReferenceId(predecessorId);
-    return partition.apply(command.build()).getCode();
+    command.getSendBuilder().addAllPrecedingNames(List.of(precedingNames));
+    return command.build();
   }
 }

@@ -33,7 +33,7 @@ class ConfinementTest {
       splitNames(
           """
           Command.token_name Command.caller_prefix StartRun.labels SendEvent.name SendEvent.reference_id
-          SendEvent.earlier_reference_id SendEvent.predecessor_reference_id
+          SendEvent.earlier_reference_id SendEvent.preceding_names
           CancelRun.reason TerminateRun.reason ResendDeadLetter.name
           ResendDeadLetter.reference_id UnreadEventPolicy.discarded_names StepEntry.name WaitEntry.names
           SendEventEntry.caller_prefix

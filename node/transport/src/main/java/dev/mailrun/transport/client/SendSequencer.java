@@ -48,6 +48,9 @@ final class SendSequencer {
   /** Keeps a lookup with its key and last reference ID within the size limit of a query. */
   private static final int MAX_LOOKUP_BYTES = 2 << 10;
 
+  private static final CommandResult PREDECESSOR_MISSING =
+      Results.create(ResultCode.RESULT_CODE_PREDECESSOR_MISSING, "A preceding event was refused");
+
   /** Starts the attempts of a call. It never completes the call in this frame. */
   interface CallStarter {
     void startCall(Call call, long deadlineNanos, OptionalLong doubtStartNanos);
@@ -328,12 +331,20 @@ final class SendSequencer {
         }
         recordAnswer(send, result);
       }
+      boolean isBehindClosed = false;
       while (!queue.isEmpty() && queue.getFirst().result != null) {
+        ResultCode code = queue.getFirst().result.getCode();
+        isBehindClosed |=
+            code == ResultCode.RESULT_CODE_EVENT_CLOSED
+                || code == ResultCode.RESULT_CODE_RUN_CLOSED;
         queue.getFirst().callback.accept(queue.getFirst().result);
         queue.removeFirst();
       }
       if (queue.isEmpty()) {
         queuesByRunId.remove(first.command.getRunId(), queue);
+      } else if (isBehindClosed && queue.getLast().command.getSend().getPrecedingNamesCount() > 0) {
+        // A reset could reopen the name before the next request.
+        failQueue(queue, PREDECESSOR_MISSING);
       } else {
         startGroup(queue);
       }

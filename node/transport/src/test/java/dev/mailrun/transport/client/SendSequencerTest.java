@@ -136,6 +136,21 @@ class SendSequencerTest {
   }
 
   @Test
+  void aBatchWithPrecedingNamesBeginsNoRequestBehindAClosedName() {
+    resultByIndex = index -> index == 0 ? RESULT_CODE_EVENT_CLOSED : RESULT_CODE_ACCEPTED;
+    // Its size needs a request of its own, which finds the name reopened.
+    Command.Builder following = createSend("run", 1, "b".repeat(300_000)).toBuilder();
+    following.getSendBuilder().addPrecedingNames("a");
+
+    submitBatch(createSend("run", 0, "a"), following.build());
+    cluster.advanceMillis(1_000);
+
+    assertThat(results)
+        .containsExactly(RESULT_CODE_EVENT_CLOSED, ResultCode.RESULT_CODE_PREDECESSOR_MISSING);
+    assertThat(acceptedIndexes).isEmpty();
+  }
+
+  @Test
   void aFailureInABatchAffectsNoOtherBatch() {
     resultByIndex = index -> index == 0 ? RESULT_CODE_DISK_FULL : RESULT_CODE_ACCEPTED;
 
