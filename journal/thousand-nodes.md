@@ -69,3 +69,10 @@ The exception above failed [in both directions](bugs/f4-no-workers.md). Two test
 That leaves the leaderships alone, but the survivor of two workers still needed up to 1,000 handshakes of 6 ms before the last node's tasks could start.
 So a node that has had a task in the last 30 s, and has one responsive worker, asks for a second. It asks only the peers whose gossip it receives: no connection between nodes opens for it,
 and the requests spread no faster than the worker attaches. A workflow that few nodes use may get no second worker this way, and then needs few handshakes.
+
+**On 204 nodes, that was not enough.** No node became `no_workers` at the start of 600 workers or at a kill, but 79 did ten seconds after the first runs of a workflow with two cold workers. Those shared a machine that was 90% busy.
+Their logs show that half of the handshakes had waited in their own queues until the timeout of 10 s, and that I had reported each close as a failed attempt. A close now counts only if the node had never answered, and the worker
+had delayed the connection by less than a second.
+
+The queue was slow too: about ten handshakes a second. It got 2 ms in each iteration of the loop, however long the rest of that was, which I infer to have been 40 ms. A slice now grows with the work that has delayed it, up to 30 ms,
+so outgoing handshakes get up to half of a busy loop, and incoming ones up to the quarter that was intended.

@@ -157,6 +157,16 @@ public final class NodeConnection {
     return unansweredPingTicks > DEFAULT_SILENCE_TIMEOUT_NANOS / TICK_NANOS;
   }
 
+  /**
+   * Returns whether the node has never answered, and the time since {@code dialNanos} was its own.
+   * A node also closes a connection whose handshake has waited for too long in this process.
+   */
+  public boolean hasFailedAtNode(long dialNanos) {
+    long localDelayNanos =
+        context.loop().getNanoTime() - dialNanos - unansweredPingTicks * TICK_NANOS;
+    return !ready && localDelayNanos < DEFAULT_SILENCE_TIMEOUT_NANOS;
+  }
+
   /** Sets how long the node may be silent while an answer is expected. */
   public void setSilenceTimeoutNanos(long timeoutNanos) {
     silenceTimeoutTicks = timeoutNanos / TICK_NANOS;

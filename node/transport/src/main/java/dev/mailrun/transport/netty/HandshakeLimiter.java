@@ -36,7 +36,7 @@ public final class HandshakeLimiter {
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
   private static final int DELAY_PER_SLICE_DURATION = 3;
 
-  /** A slice that contains class loading or a process pause must not block later handshakes. */
+  /** After class loading or a process pause, neither handshakes nor other work wait for longer. */
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(30);
 
   /** Netty's handshake timeout of 10 s must not close a connection that has sent its request. */
@@ -61,7 +61,7 @@ public final class HandshakeLimiter {
     this.nextSliceNanos = loop.getNanoTime();
   }
 
-  /** Orders and bounds handshakes, and yields the loop for one iteration after each slice. */
+  /** Orders and bounds handshakes, which get half of a busy loop and all of an idle one. */
   public static HandshakeLimiter createWithoutDelay(EventLoop loop, int maxWaitingCount) {
     return new HandshakeLimiter(loop, 0, maxWaitingCount);
   }
@@ -98,14 +98,20 @@ public final class HandshakeLimiter {
   private void scheduleSlice() {
     if (!sliceScheduled && countWaitingQueues() > 0) {
       sliceScheduled = true;
-      loop.schedule(Math.max(0, nextSliceNanos - loop.getNanoTime()), this::runSlice);
+      long nowNanos = loop.getNanoTime();
+      long delayNanos = Math.max(0, nextSliceNanos - nowNanos);
+      loop.schedule(delayNanos, () -> runSlice(nowNanos + delayNanos));
     }
   }
 
-  private void runSlice() {
+  /** A slice grows with the work that has made it late, so handshakes keep their share of time. */
+  private void runSlice(long dueNanos) {
     long startNanos = loop.getNanoTime();
+    long earnedNanos =
+        (startNanos - dueNanos) / (maxDelayNanos == 0 ? 1 : DELAY_PER_SLICE_DURATION);
+    long sliceNanos = Math.clamp(earnedNanos, SLICE_NANOS, MAX_DELAY_NANOS);
     long durationNanos = 0;
-    while (durationNanos < SLICE_NANOS && countWaitingQueues() > 0) {
+    while (durationNanos < sliceNanos && countWaitingQueues() > 0) {
       if (begunQueues.isEmpty()) {
         newQueues.removeLast().beginHandshake();
       } else {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeLimiterTest {
@@ -116,6 +117,22 @@ class HandshakeLimiterTest {
     assertThat(busyNanosBeforeTask).containsExactly(MILLISECONDS.toNanos(2));
     assertThat(busyNanos).isEqualTo(SECONDS.toNanos(1));
     assertThat(channels).noneMatch(HandshakeLimiter::isQueued);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 24, 24", "false, 24, 8", "true, 5000, 30"})
+  void sliceGrowsWithTheWorkThatHasDelayedIt(boolean isOutgoing, int workMillis, int sliceMillis) {
+    var clientLimiter = HandshakeLimiter.createWithoutDelay(new BusyLoop(), 1_000);
+    for (int count = 0; count < 100; count++) {
+      var unused = isOutgoing ? connectChannel(clientLimiter) : beginHandshake();
+    }
+    busyNanos += MILLISECONDS.toNanos(workMillis);
+    List<Long> busyNanosAfterSlice = new ArrayList<>();
+    loop.execute(() -> busyNanosAfterSlice.add(busyNanos));
+
+    loop.advance(0);
+
+    assertThat(busyNanosAfterSlice).containsExactly(MILLISECONDS.toNanos(workMillis + sliceMillis));
   }
 
   @Test

@@ -135,6 +135,11 @@ final class NodeSession implements NodeConnection.Listener {
     return silentTickCount >= SILENT_AFTER_TICKS;
   }
 
+  /** Returns whether this closed session shows that the worker cannot reach the node. */
+  boolean hasFailedAtNode() {
+    return connection.hasFailedAtNode(dialNanos);
+  }
+
   boolean isPingOverdue() {
     return connection.isPingOverdue();
   }

@@ -425,7 +425,9 @@ public final class WorkerCore {
         long retryTick =
             tickCount + Math.max(1, Math.min(failureCount, MAX_BACKOFF_TICKS) - elapsedTicks);
         backoffs.put(address, new Backoff(failureCount, retryTick));
-        referrals.reportFailure(address);
+        if (session.hasFailedAtNode()) {
+          referrals.reportFailure(address);
+        }
         selector.onFailure(address);
       }
       tasks.onSessionClosed(session);

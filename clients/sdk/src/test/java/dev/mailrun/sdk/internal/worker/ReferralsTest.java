@@ -98,6 +98,32 @@ class ReferralsTest {
   }
 
   @Test
+  void handshakeThatTimesOutInTheWorkersOwnQueueIsNotReported() {
+    isTargetSilent = true;
+    isTargetHandshakeQueued = true;
+    referWorker();
+    advanceMillis(10_000);
+
+    connectionsByAddress.get(TARGET).close();
+    advanceMillis(2_000);
+
+    assertThat(reportedAddresses).isEmpty();
+  }
+
+  @Test
+  void closeOfAnEstablishedSessionIsNotReported() {
+    referWorker();
+    advanceMillis(100);
+    referWorker();
+    advanceMillis(10);
+
+    connectionsByAddress.get(TARGET).close();
+    advanceMillis(2_000);
+
+    assertThat(reportedAddresses).isEmpty();
+  }
+
+  @Test
   void attachedNodeThatHasBecomeSilentIsReported() {
     referWorker();
     advanceMillis(3_000);
