@@ -30,6 +30,8 @@ that parallelizes filters that read every record, but one request would then las
 
 `ManyPartitionsSearchTest` counts round trips. With 4,096 partitions, a listing of ten rare runs, a listing of dead letters, and a count with one overload each take at most 40, where they took about 4,096.
 
+On 204 machines with 22M runs, the count then took 4.0 s, and the listings 1.6 and 1.7 s.
+
 ## Cost
 
 The protocol has two new fields, which are used from state machine version 5. A listing of a small cluster can make about 40 queries where it made 12.

@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1b54075. It remains of [an earlier bug](new-stuck-deliveries-exhaust-read-budget.md).
 
-Status: fixed, except for very many unavailable partitions
+Status: fixed
 
 ## Promise
 
@@ -48,5 +48,10 @@ applies its limit to the unanswered bytes too. The script exits with 0: re-sends
 
 Deliveries that were read from the store can occupy five times their share: 80 MiB, and at most a sixteenth of the heap.
 
-**Still open.** Deliveries of 1 MiB to over fifty unavailable partitions can still fill the share, and fewer do with a
-heap under 1.25 GiB. Expected to fail: `OutboxServiceTest.manyUnavailablePartitionsLeaveRoomInTheReadBudget`.
+## Many unavailable partitions (K64)
+
+Deliveries of 1 MiB to over fifty unavailable partitions still filled the share, because each destination could hold one. Now, once the
+deliveries in flight exceed the share, a large one leaves only for a destination that has answered since then. Any other first gets a
+`FindReceiver` query, which holds no payload. That costs a healthy destination one round trip and a second read, and only while others are stuck.
+
+`OutboxServiceTest.manyUnavailablePartitionsLeaveRoomInTheReadBudget` was an expected failure, and `largeDeliveryLeavesOnceItsPartitionAnswersBesideManyThatDoNot` is new.

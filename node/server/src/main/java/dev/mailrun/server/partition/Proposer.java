@@ -90,6 +90,7 @@ final class Proposer {
   private final BatchTimer batchTimer;
   private final RunLoader loader;
   private final RecordWindow window;
+  private final LargeCommits largeCommits;
 
   /**
    * The commands whose runs are not yet pinned, because the window is full. They follow the queue.
@@ -116,6 +117,7 @@ final class Proposer {
     this.context = context;
     this.loader = loader;
     this.window = window;
+    this.largeCommits = new LargeCommits(context, this::addToQueue);
     this.replica = replica;
     this.engine = engine;
     this.batchTimer = batchTimer;
@@ -124,6 +126,10 @@ final class Proposer {
   void enqueue(Command command, Consumer<CommandResult> callback) {
     if (!FieldVersions.isSupported(command, getNextPolicy().getStateMachineVersion())) {
       callback.accept(FieldVersions.UPGRADE_IN_PROGRESS);
+      return;
+    }
+    if (largeCommits.isLarge(command)) {
+      largeCommits.addCommit(command, callback);
       return;
     }
     // The run of an expiry or a commit is already in memory, and neither needs an order.
@@ -142,6 +148,7 @@ final class Proposer {
    * refuses all of them, so that no send overtakes one that its client will repeat.
    */
   void admitWaiting() {
+    largeCommits.proposeCommits();
     if (!waiting.isEmpty()
         && context.loop().getNanoTime() - waiting.getFirst().arrivalNanos() > MAX_BLOCKED_NANOS) {
       takeWaiting().forEach(command -> command.callback().accept(NodeResults.UNAVAILABLE));
@@ -379,6 +386,7 @@ final class Proposer {
 
   /** Answers every command. A proposed entry may still commit under the next leader. */
   void abort() {
+    largeCommits.refuseCommits(NodeResults.NOT_LEADER);
     refuseQueued(NodeResults.NOT_LEADER);
     for (Proposal proposal : proposalsByIndex.values()) {
       proposal.failCommands(NodeResults.UNKNOWN);

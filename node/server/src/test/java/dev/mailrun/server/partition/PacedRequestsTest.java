@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.mailrun.protocol.CancelRun;
 import dev.mailrun.protocol.Command;
+import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.CommitTask;
 import dev.mailrun.protocol.EraseRun;
 import dev.mailrun.protocol.Query;
@@ -185,6 +186,43 @@ class PacedRequestsTest {
     assertThat(results).allMatch(result -> result.get().getHistoryCount() == 1_000);
   }
 
+  @Test
+  void backlogOfLargeCommitsDelaysNeitherASendNorASmallerCommit() {
+    List<Command> commits = new ArrayList<>();
+    for (int index = 0; index <= 10; index++) {
+      commits.add(createCommit("run-" + index, index < 10 ? STEP_COUNT : 100));
+    }
+    harness.setCommitDelayMillis(COMMIT_DELAY_MILLIS);
+
+    List<AtomicReference<CommandResult>> results = commits.stream().map(harness::submit).toList();
+    var send = harness.submit(TestCommands.createSend("run-0"));
+    harness.advanceMillis(COMMIT_DELAY_MILLIS + 10);
+
+    assertThat(send.get().getCode()).isEqualTo(RESULT_CODE_ACCEPTED);
+    assertThat(results).filteredOn(result -> result.get() != null).hasSize(2);
+    harness.advanceMillis(COMMIT_DELAY_MILLIS);
+    assertThat(results.getLast().get().getCode()).isEqualTo(RESULT_CODE_OK);
+    harness.reelect();
+    assertThat(results.get(9).get().getCode()).isEqualTo(RESULT_CODE_NOT_LEADER);
+  }
+
+  private Command createCommit(String runId, int stepCount) {
+    var commit = CommitTask.newBuilder().setInstanceId(startRun(runId));
+    for (int index = 0; index < stepCount; index++) {
+      commit.addEntriesBuilder().getStepBuilder().setName("step").getResultBuilder();
+    }
+    return Command.newBuilder().setRunId(runId).setCommit(commit).build();
+  }
+
+  /** Returns the instance ID. */
+  private long startRun(String runId) {
+    harness.submit(TestCommands.createStart(runId));
+    harness.advanceMillis(10);
+    var description = harness.describe(runId, 0);
+    harness.advanceMillis(10);
+    return description.get().getRun().getInstanceId();
+  }
+
   private AtomicReference<QueryResult> readHistory(String runId) {
     var page = ReadHistory.newBuilder().setLimit(1_000);
     return harness.read(Query.newBuilder().setRunId(runId).setReadHistory(page).build());
@@ -219,12 +257,9 @@ class PacedRequestsTest {
   private void failRuns(int runCount, int stepCount, int resultBytes) {
     for (int runIndex = 0; runIndex < runCount; runIndex++) {
       String runId = "run-" + runIndex;
-      harness.submit(TestCommands.createStart(runId));
-      harness.advanceMillis(10);
-      var started = harness.describe(runId, 0);
-      harness.advanceMillis(10);
+      long instanceId = startRun(runId);
       for (int position = 0; position < stepCount; position += 500) {
-        var commit = CommitTask.newBuilder().setInstanceId(started.get().getRun().getInstanceId());
+        var commit = CommitTask.newBuilder().setInstanceId(instanceId);
         for (int index = position; index < Math.min(position + 500, stepCount); index++) {
           var step = commit.addEntriesBuilder().getStepBuilder().setName("step");
           step.getResultBuilder().setData(ByteString.copyFrom(new byte[resultBytes]));
