@@ -98,6 +98,10 @@ final class AssignmentTable {
     return assignmentsByRunId.size();
   }
 
+  List<WorkerSession> listHolders() {
+    return assignmentsByRunId.values().stream().map(each -> each.worker).distinct().toList();
+  }
+
   boolean isAssigned(String runId) {
     return assignmentsByRunId.containsKey(runId);
   }

@@ -78,6 +78,7 @@ public final class Dispatcher {
   private final Map<WorkerSession, Long> lastFrameNanosBySession = new HashMap<>();
   private @Nullable CommandRouter router;
   private @Nullable BiConsumer<WorkerSession, List<String>> failedReferralListener;
+  private BiConsumer<Replica, List<WorkerSession>> formerHolderListener = (_, _) -> {};
   private long turnStartNanos;
   private long lastActivityNanos;
   private long pauseRecoveryEndNanos;
@@ -234,7 +235,7 @@ public final class Dispatcher {
             () -> requireNonNull(router),
             sparePermits,
             memory,
-            () -> partitionsById.remove(partitionId));
+            () -> onLeadershipEnd(leadership.getReplica()));
     for (WorkerPool pool : poolsByWorkflow.values()) {
       partition.addWorkflow(pool);
       // The previous leader may not have finished its passes over the parked runs.
@@ -243,6 +244,24 @@ public final class Dispatcher {
     sessions.forEach(partition.getReclaimWindow()::addWorker);
     partitionsById.put(partitionId, partition);
     leadership.addService(partition);
+  }
+
+  private void onLeadershipEnd(Replica replica) {
+    PartitionDispatcher partition = requireNonNull(partitionsById.remove(replica.getGroupId()));
+    formerHolderListener.accept(replica, partition.getAssignments().listHolders());
+  }
+
+  /** {@code listener} gets the workers that held tasks when a leadership ended. */
+  void setFormerHolderListener(BiConsumer<Replica, List<WorkerSession>> listener) {
+    formerHolderListener = listener;
+  }
+
+  /** Handles a report of the partition's previous leader: see {@link HolderHandover}. */
+  void onHoldersAlive(int partitionId, List<Long> holderIds) {
+    PartitionDispatcher partition = partitionsById.get(partitionId);
+    if (partition != null) {
+      partition.getReclaimWindow().onHoldersAlive(holderIds);
+    }
   }
 
   /** Attaches a worker, or returns null if its workflows exceed one of the two limits. */

@@ -11,7 +11,9 @@ import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.replication.Replica;
 import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.server.partition.PartitionContext;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -24,7 +26,8 @@ import java.util.Set;
  * <p>The log lists the workers that may hold a task (see {@link BuildTracker}), and the window
  * closes when all of them have reported. One that is not attached may be dead, or hold nothing, so
  * it is awaited only for the time that a worker with a task needs to connect. No timeout closes the
- * window before the node's {@link ReconnectPeriod} has ended.
+ * window before the node's {@link ReconnectPeriod} has ended, or while a {@link HolderHandover}
+ * shows that a worker which has not reported is alive.
  */
 final class ReclaimWindow {
   /**
@@ -52,6 +55,8 @@ final class ReclaimWindow {
   private final Set<Long> unreportedHolderIds = new HashSet<>();
   private final Set<WorkerSession> unreportedWorkers = new HashSet<>();
   private int pendingReclaimCount;
+  private final Set<Long> aliveHolderIds = new HashSet<>();
+  private long aliveUntilNanos;
   private boolean open;
   private boolean extended;
   private boolean hasSeenWorker;
@@ -86,7 +91,7 @@ final class ReclaimWindow {
     return open;
   }
 
-  /** Returns whether the reconnect period has postponed a timeout of this window. */
+  /** Returns whether a timeout of this window has been postponed. */
   boolean isExtended() {
     return extended;
   }
@@ -132,6 +137,20 @@ final class ReclaimWindow {
     }
   }
 
+  void onHoldersAlive(List<Long> holderIds) {
+    aliveHolderIds.clear();
+    aliveHolderIds.addAll(holderIds);
+    aliveUntilNanos =
+        context.loop().getNanoTime() + MILLISECONDS.toNanos(HolderHandover.REPORT_LIFETIME_MILLIS);
+  }
+
+  /** Returns for how long a holder that has not reported counts as alive. */
+  private long getAliveHolderNanos() {
+    return Collections.disjoint(unreportedHolderIds, aliveHolderIds)
+        ? 0
+        : aliveUntilNanos - context.loop().getNanoTime();
+  }
+
   /** Stops waiting for a connection. A worker that has not reported on it counts as missing. */
   void removeWorker(WorkerSession worker) {
     unreportedWorkers.remove(worker);
@@ -160,7 +179,7 @@ final class ReclaimWindow {
     if (!open) {
       return;
     }
-    long reconnectNanos = reconnectPeriod.getRemainingNanos();
+    long reconnectNanos = Math.max(reconnectPeriod.getRemainingNanos(), getAliveHolderNanos());
     if (remainingNanos > 0) {
       scheduleTimeout(remainingNanos, action);
     } else if (reconnectNanos > 0) {

@@ -10,6 +10,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
+import dev.mailrun.replication.Replica;
 import dev.mailrun.server.dispatch.wire.DiscoveryMessage;
 import dev.mailrun.server.dispatch.wire.WorkerSighting;
 import dev.mailrun.transport.EventLoop;
@@ -75,6 +76,7 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
   public void start() {
     messenger.register(PeerChannel.DISPATCH, this);
     dispatcher.setFailedReferralListener(this::reportFailedReferrals);
+    dispatcher.setFormerHolderListener(this::handOverHolders);
     // If nodes that start together shared a phase, some rounds would get no gossip and others two.
     loop.schedule(random.nextLong(ROUND_NANOS), this::runRound);
   }
@@ -274,6 +276,9 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
           worker -> computeWorkerHash(worker) == standby.getWorkerHash(),
           senderId);
     }
+    if (message.getHolderIdsCount() > 0) {
+      dispatcher.onHoldersAlive(message.getHoldersPartitionId(), message.getHolderIdsList());
+    }
     if (message.getUnreachableWorkflowHashesCount() > 0) {
       reachability.recordFailedAttempt(new HashSet<>(message.getUnreachableWorkflowHashesList()));
     }
@@ -339,6 +344,28 @@ public final class WorkerDiscovery implements PeerMessenger.Receiver {
     nodes.stream()
         .filter(node -> node.getId() == starvedNodeId)
         .forEach(node -> worker.link.sendAttachAddress(node.getClientAddress()));
+  }
+
+  private void handOverHolders(Replica replica, List<WorkerSession> holders) {
+    if (stateMachineVersion < FIRST_VERSION_WITH_REPORTS) {
+      return;
+    }
+    new HolderHandover(
+            loop,
+            () -> replica.getLeaderNodeId() == nodeId ? 0 : replica.getLeaderNodeId(),
+            holders,
+            (successorId, attached) -> reportHolders(replica.getGroupId(), successorId, attached))
+        .scheduleReport();
+  }
+
+  /** A holder whose last commit has been applied would not connect without the referral. */
+  private void reportHolders(int partitionId, int successorId, List<WorkerSession> holders) {
+    var report = DiscoveryMessage.newBuilder().setHoldersPartitionId(partitionId);
+    for (WorkerSession holder : holders) {
+      report.addHolderIds(holder.hello.getInstanceId());
+      sendReferral(holder, successorId);
+    }
+    messenger.send(successorId, PeerChannel.DISPATCH, report.build());
   }
 
   private void reportFailedReferrals(WorkerSession worker, List<String> clientAddresses) {

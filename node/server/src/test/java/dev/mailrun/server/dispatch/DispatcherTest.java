@@ -438,6 +438,36 @@ class DispatcherTest {
     assertThat(other.takeTasksAfter(150)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 1250, 1750", "60000, 3750, 4250"})
+  void holdLastsWhileAHolderIsAttachedToThePreviousLeader(
+      long attachedMillis, long minHoldMillis, long maxHoldMillis) {
+    harness.submit(createStart("run"));
+    var holder = new TestWorker(harness, "build", 1);
+    assertThat(holder.takeTasksAfter(5_000)).hasSize(1);
+    var previousLeader = new LeaderHarness();
+    WorkerSession previousSession = new TestWorker(previousLeader, "build", 0).session;
+    harness.dispatcher.setFormerHolderListener(
+        (replica, holders) -> {
+          List<Long> ids = holders.stream().map(each -> each.hello.getInstanceId()).toList();
+          new HolderHandover(
+                  harness.loop,
+                  () -> 2,
+                  List.of(previousSession),
+                  (_, _) -> harness.dispatcher.onHoldersAlive(replica.getGroupId(), ids))
+              .scheduleReport();
+        });
+    harness.loop.schedule(
+        attachedMillis * 1_000_000 + 1, () -> previousLeader.dispatcher.detach(previousSession));
+
+    harness.reelect();
+    harness.dispatcher.detach(holder.session);
+    var other = new TestWorker(harness, "build", 1);
+
+    assertThat(other.takeTasksAfter(minHoldMillis)).isEmpty();
+    assertThat(other.takeTasksAfter(maxHoldMillis - minHoldMillis)).hasSize(1);
+  }
+
   @Test
   void reportsOfAllListedHoldersDoNotEndTheHoldForAnUnlistedOne() {
     List<TestWorker> holders = new ArrayList<>();
