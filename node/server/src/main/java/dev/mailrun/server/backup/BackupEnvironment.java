@@ -19,7 +19,7 @@ public record BackupEnvironment(
    * Uploads, their reader, the coordinator, pruning, the node's mark, and the listings and loads of
    * a restore.
    */
-  public static final int THREAD_COUNT = NodeExport.MAX_UPLOADS + 4 + 2 * RestoreService.MAX_JOBS;
+  public static final int THREAD_COUNT = UploadWindow.MAX_SIZE + 4 + 2 * RestoreService.MAX_JOBS;
 
   private static final Logger LOG = LoggerFactory.getLogger(BackupEnvironment.class);
 

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * minute. It is confined to the loop.
  */
 final class NodeExport {
-  static final int MAX_UPLOADS = 8;
-
   /** A call on a network file system can hang, and the coordinator would wait for it for ever. */
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -39,13 +37,13 @@ final class NodeExport {
   private final Consumer<StepReply> onProgress;
   private final ChunkSource.Request request;
   private final ToLongFunction<SlotRange> sizes;
+  private final UploadWindow uploads = new UploadWindow();
   private final long startNanos;
   private @Nullable ChunkSource source;
   private StepReply reply =
       StepReply.newBuilder().setStep(Step.STEP_EXPORT).setInProgress(true).build();
   private long nextReadNanos;
   private long baseEndNanos;
-  private int uploadCount;
   private boolean isReading;
   private boolean hasReadAll;
   private long readBytes;
@@ -94,7 +92,7 @@ final class NodeExport {
 
   /** Returns whether a thread still works for this export, which may have failed. */
   boolean isBusy() {
-    return isReading || uploadCount > 0;
+    return isReading || !uploads.isEmpty();
   }
 
   long getElapsedNanos() {
@@ -127,18 +125,18 @@ final class NodeExport {
   }
 
   private void proceed() {
-    if (!reply.getInProgress() || isReading || uploadCount == MAX_UPLOADS) {
+    if (!reply.getInProgress() || isReading || uploads.isFull()) {
       return;
     }
     if (hasReadAll) {
-      if (uploadCount == 0 && source != null) {
+      if (uploads.isEmpty() && source != null) {
         end(StepReply.newBuilder().addAllPartitions(source.listCuts()));
       }
       return;
     }
     List<PartitionCut> incrementCuts = source == null ? null : source.findIncrementCuts();
     if (incrementCuts != null && reply.getPartitionsCount() == 0) {
-      if (uploadCount > 0) {
+      if (!uploads.isEmpty()) {
         return;
       }
       reply = reply.toBuilder().addAllPartitions(incrementCuts).build();
@@ -188,7 +186,8 @@ final class NodeExport {
     long sizeBytes = chunk.rows().getSizeBytes();
     readBytes += sizeBytes;
     nextReadNanos += sizeBytes * SECONDS.toNanos(1) / environment.settings().bytesPerSecond();
-    uploadCount++;
+    long uploadNanos = environment.loop().getNanoTime();
+    uploads.beginUpload();
     String name =
         BackupRepository.getChunkName(
             clusterId, session.getBackupId(), chunk.partitionSlot(), chunk.index());
@@ -198,11 +197,11 @@ final class NodeExport {
           return true;
         },
         _ -> {
-          uploadCount--;
+          uploads.endUpload(environment.loop().getNanoTime() - uploadNanos);
           proceed();
         },
         failure -> {
-          uploadCount--;
+          uploads.endUpload(environment.loop().getNanoTime() - uploadNanos);
           fail(failure);
         });
   }
