@@ -55,7 +55,7 @@ final class HostConnection {
     }
     var frame = new byte[length];
     input.readFully(frame);
-    var message = new Message(MAPPER.readTree(frame));
+    var message = new Message(MAPPER.readTree(frame), length);
     if (!message.node().path("type").isTextual()) {
       throw new IOException("a frame is not a JSON object with a type");
     }

@@ -69,7 +69,10 @@ final class HostHandler implements ContextCalls.HostFunctions {
     if (state != null) {
       invocation.set("state", Message.formatValue(state));
     }
-    return invokeFunction(handlerChannel, invocation, null);
+    return ((ForeignContext) context)
+        .callHolding(
+            state == null ? 0 : state.getBytes().length,
+            () -> invokeFunction(handlerChannel, invocation, null));
   }
 
   @Override
@@ -103,6 +106,8 @@ final class HostHandler implements ContextCalls.HostFunctions {
     Message message = receiveMessage(channel, signals);
     while (!message.getType().equals("return") && !message.getType().equals("throw")) {
       channel.send(answerCall(message));
+      // The frame is charged only during its call, and the host may take long to go on.
+      message.discardFields();
       message = receiveMessage(channel, signals);
     }
     Throwable failure;
@@ -141,7 +146,8 @@ final class HostHandler implements ContextCalls.HostFunctions {
 
   private ObjectNode answerCall(Message call) {
     try {
-      JsonNode result = calls.executeCall(call);
+      JsonNode result =
+          ((ForeignContext) context).callHolding(call.frameBytes(), () -> calls.executeCall(call));
       return Message.createNode("result").set("result", result);
     } catch (Throwable cause) {
       return formatError(cause);

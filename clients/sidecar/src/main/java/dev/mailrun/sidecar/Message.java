@@ -24,8 +24,17 @@ import java.util.function.Predicate;
  * A JSON object from the host. A getter throws {@link IllegalArgumentException} if its field is
  * missing or has another type, except that a missing flag is false and a missing collection empty.
  */
-record Message(JsonNode node) {
+record Message(JsonNode node, int frameBytes) {
   static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+
+  /** Creates a part of a frame. */
+  Message(JsonNode node) {
+    this(node, 0);
+  }
+
+  void discardFields() {
+    ((ObjectNode) node).removeAll();
+  }
 
   static ObjectNode createNode(String type) {
     return JSON.objectNode().put("type", type);

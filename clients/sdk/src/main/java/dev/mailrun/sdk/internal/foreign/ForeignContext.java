@@ -3,6 +3,7 @@ package dev.mailrun.sdk.internal.foreign;
 import dev.mailrun.sdk.workflow.ChildRequest;
 import dev.mailrun.sdk.workflow.ChildRun;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Further operations of the {@code WorkflowContext} that a worker passes to a handler. */
 public interface ForeignContext {
@@ -17,6 +18,12 @@ public interface ForeignContext {
    * the handler on its thread, instead of replaying it, after correspondingly fewer entries.
    */
   void setReplayCostFactor(int factor);
+
+  /**
+   * Returns the result of {@code call}, during which the handler holds {@code sizeBytes} of the
+   * host's values. If the worker has no memory for them, the handler unwinds instead.
+   */
+  <T> T callHolding(long sizeBytes, Supplier<T> call);
 
   /** Returns whether the handler replays or unwinds, so that its log must be silent. */
   boolean isLogMuted();

@@ -50,6 +50,7 @@ final class CommitBuffer {
   private final BitSet splitIndexes = new BitSet(0);
 
   private int undecodableBytes;
+  private long replyBytes;
   private boolean hasUnrecordedStep;
   private boolean hasStrictHost;
 
@@ -100,7 +101,17 @@ final class CommitBuffer {
 
   void add(HistoryEntry entry) {
     entries.add(entry);
+    replyBytes += entry.getMarker().getReply().getData().size();
     hasUnrecordedStep = false;
+  }
+
+  long getReplyBytes() {
+    return replyBytes;
+  }
+
+  /** Returns whether the replies alone need more than one commit. */
+  boolean isFull() {
+    return replyBytes > MAX_ENTRY_BYTES_PER_COMMIT;
   }
 
   /**
@@ -189,6 +200,7 @@ final class CommitBuffer {
     entries.clear();
     splitIndexes.clear();
     undecodableBytes = 0;
+    replyBytes = 0;
     end.accept(commit);
     commands.add(toCommand(commit));
     return commands;
@@ -224,15 +236,9 @@ final class CommitBuffer {
       }
       isLastEntry &= ScopeRunner.isFailureMarker(dropped);
     }
-    if (labels != null && labels.getEntryIndex() >= entries.size()) {
-      // The next task executes that code again, and may take another branch.
-      labels = null;
-    }
-    int position = firstPosition;
-    if (entries.stream().anyMatch(HistoryEntry::hasStep)) {
-      position += entries.size();
-      commands.addAll(drain(firstPosition, commit -> {}));
-    }
+    boolean hasStep = entries.stream().anyMatch(HistoryEntry::hasStep);
+    int position = firstPosition + (hasStep ? entries.size() : 0);
+    commands.addAll(drainSteps(firstPosition));
     failure
         .setInstanceId(instanceId)
         .setGeneration(generation)
@@ -240,6 +246,17 @@ final class CommitBuffer {
         .setStepStarted(hasUnrecordedStep);
     commands.add(Command.newBuilder().setRunId(runId).setFailTask(failure).build());
     return commands;
+  }
+
+  /** Returns no commits unless a step has an entry. The handler must then unwind. */
+  List<Command> drainSteps(int firstPosition) {
+    if (labels != null && labels.getEntryIndex() >= entries.size()) {
+      // The next task executes that code again, and may take another branch.
+      labels = null;
+    }
+    return entries.stream().anyMatch(HistoryEntry::hasStep)
+        ? drain(firstPosition, commit -> {})
+        : List.of();
   }
 
   /**

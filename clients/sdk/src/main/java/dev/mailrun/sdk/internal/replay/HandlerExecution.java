@@ -108,6 +108,11 @@ public final class HandlerExecution implements Runnable {
     gate.resume(owner, history);
   }
 
+  /** Returns the size of the host's values that a blocked handler holds. */
+  public long getHeldBytes() {
+    return cursor.getHeldBytes();
+  }
+
   /** Unwinds a blocked handler, which then reports no further decision. */
   public void abandon() {
     gate.abandon();

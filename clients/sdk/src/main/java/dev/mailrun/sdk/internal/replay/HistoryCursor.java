@@ -78,6 +78,7 @@ final class HistoryCursor implements ScopedState {
   private int replayCostFactor = 1;
   private SkippedRanges skippedRanges;
   private long passedBytes;
+  private long heldBytes;
   private int scopeStartPosition = NO_SCOPE;
   private int lastScopeRecordPosition;
   private int lastRequiredVersionPosition = -1;
@@ -331,6 +332,31 @@ final class HistoryCursor implements ScopedState {
   void append(HistoryEntry entry) {
     buffer.add(entry);
     countEntry(entry);
+  }
+
+  /** Commits a full buffer before a new reply, and returns whether it did. */
+  boolean commitIfFull() {
+    if (!buffer.isFull() || replayedChangeId != null) {
+      return false;
+    }
+    awaitAnswer(drainBuffer(commit -> {}), true);
+    return true;
+  }
+
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  void addHeldBytes(long sizeBytes) {
+    heldBytes += sizeBytes;
+  }
+
+  /** Unwinds the handler if its worker has no memory for its held values and buffered replies. */
+  void requireMemory() {
+    if (!gate.getOwner().tryHoldBytes(heldBytes + buffer.getReplyBytes())) {
+      buffer.discardAfterLastStep();
+      throw gate.unwind(new Decision(buffer.drainSteps(historyLength), position, false));
+    }
   }
 
   /** See {@link CommitBuffer#countDecodeError}. */

@@ -47,11 +47,15 @@ final class MarkerRecorder {
   void recordReply(MailboxEvent event, Supplier<Payload> encoder) {
     HistoryEntry attempted =
         createEntry(MarkerKind.MARKER_KIND_REPLY, event.getName(), event.getSequence());
-    if (!replayAction(attempted, marker -> marker.getValue() == event.getSequence())) {
-      HistoryEntry.Builder entry = attempted.toBuilder();
-      entry.getMarkerBuilder().setReply(encoder.get());
-      cursor.append(entry.build());
-    }
+    do {
+      if (replayAction(attempted, marker -> marker.getValue() == event.getSequence())) {
+        return;
+      }
+    } while (cursor.commitIfFull());
+    HistoryEntry.Builder entry = attempted.toBuilder();
+    entry.getMarkerBuilder().setReply(encoder.get());
+    cursor.append(entry.build());
+    cursor.requireMemory();
   }
 
   /**

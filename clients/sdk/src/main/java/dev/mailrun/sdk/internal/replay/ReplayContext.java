@@ -383,6 +383,20 @@ final class ReplayContext implements WorkflowContext, ForeignContext {
     }
   }
 
+  @Override
+  public <T> T callHolding(long sizeBytes, Supplier<T> call) {
+    if (sizeBytes == 0 || !gate.isHandlerActive()) {
+      return call.get();
+    }
+    cursor.addHeldBytes(sizeBytes);
+    try {
+      cursor.requireMemory();
+      return call.get();
+    } finally {
+      cursor.addHeldBytes(-sizeBytes);
+    }
+  }
+
   private <S> S runLoop(
       MarkerKind kind, String name, TypeToken<S> type, S initialState, Function<S, Loop<S>> body) {
     Names.requireValid("name", name);

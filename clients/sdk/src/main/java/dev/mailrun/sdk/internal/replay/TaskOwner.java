@@ -56,6 +56,14 @@ public interface TaskOwner {
     return true;
   }
 
+  /**
+   * Returns false if the handler may not hold {@code heldBytes} beside its history. It then
+   * unwinds, and commits nothing after its last step.
+   */
+  default boolean tryHoldBytes(long heldBytes) {
+    return true;
+  }
+
   /** Returns false if a handler that blocks at a wait would probably be abandoned. */
   default boolean expectsResumption() {
     return true;

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * QUEUED          -> COMMITTING       an announced step finds no handler, and is withdrawn
  * EXECUTING       -> COMMITTING       the handler has commands
  * EXECUTING       -> READING_HISTORY  the handler needs a page of its history
- * EXECUTING       -> QUEUED           the handler was not allowed to start a step, or found no thread
+ * EXECUTING       -> QUEUED           the handler was refused a step or memory, or found no thread
  * COMMITTING      -> QUEUED           the last command is applied, and the task continues
  * READING_HISTORY -> QUEUED           the page has arrived
  * AWAITING_LEASE  -> QUEUED           a node has confirmed the assignment
@@ -74,6 +74,8 @@ final class ActiveTask implements TaskOwner {
 
     ResultBudget getResultBudget();
 
+    HandlerMemory getHandlerMemory();
+
     int getMaxConcurrentTasks();
 
     /** Returns the clock of the frames that the worker sends. */
@@ -112,6 +114,12 @@ final class ActiveTask implements TaskOwner {
 
   /** Written by the handler's thread, and published with its decision. */
   private boolean stepRefused;
+
+  /** Whether the handler has unwound for lack of memory. It is published like the last. */
+  private boolean wasMemoryRefused;
+
+  /** The largest size that the task has in the {@link HandlerMemory}, or 0. */
+  private volatile long chargedBytes;
 
   private List<Command> withdrawal = List.of();
   private @Nullable StepPacer refusingPacer;
@@ -155,6 +163,7 @@ final class ActiveTask implements TaskOwner {
     commitCount += next == State.COMMITTING ? 1 : 0;
     if (next == State.EXECUTING) {
       stepRefused = false;
+      wasMemoryRefused = false;
       refusingPacer = null;
     }
   }
@@ -326,6 +335,32 @@ final class ActiveTask implements TaskOwner {
       runningPacer.finish(commands);
       runningPacer = null;
     }
+  }
+
+  /** Returns false if the handler must wait for memory. An announced step never does. */
+  boolean reserveHandlerMemory(long heldBytes) {
+    HandlerMemory memory = host.getHandlerMemory();
+    long sizeBytes = Math.max(chargedBytes, handler.getAccumulatedBytes() + heldBytes);
+    if (!memory.isLarge(sizeBytes)) {
+      return true;
+    }
+    chargedBytes = sizeBytes;
+    return memory.tryReserve(this, sizeBytes) || handler.hasAnnouncedStep();
+  }
+
+  boolean hasLargeHandler() {
+    return chargedBytes > 0;
+  }
+
+  boolean wasMemoryRefused() {
+    return wasMemoryRefused;
+  }
+
+  @Override
+  public boolean tryHoldBytes(long heldBytes) {
+    wasMemoryRefused = heldBytes >= ResultSize.MIN_LARGE_BYTES && !reserveHandlerMemory(heldBytes);
+    stepRefused |= wasMemoryRefused;
+    return !wasMemoryRefused;
   }
 
   boolean wasStepRefused() {

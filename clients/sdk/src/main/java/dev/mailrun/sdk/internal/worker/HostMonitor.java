@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
  * their tasks are queued, and can go to another worker. The class is confined to the loop.
  */
 final class HostMonitor {
-  private record RunPosition(String runId, int historyLength) {
-    RunPosition(ActiveTask task) {
-      this(task.getTask().getRunId(), task.handler.getHistoryLength());
-    }
-  }
-
   private final EventLoop loop;
   private final ForeignHost host;
   private final Runnable onAnswer;

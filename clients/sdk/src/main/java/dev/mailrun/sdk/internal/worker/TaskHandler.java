@@ -42,6 +42,8 @@ final class TaskHandler {
   /** The size of all that the handler has received or returned, and may still refer to. */
   private long seenBytes;
 
+  private final long deliveredBytes;
+
   /**
    * Kept entries from position 0, for the next replay. It may end before the history. Its blocks
    * stay encoded, so that the loop decodes none.
@@ -68,7 +70,8 @@ final class TaskHandler {
     this.isStepStartRecorded = task.getVersionConstraints().getStepStarted();
     List<HistoryEntry> entries = HistoryBlocks.expand(task.getHistoryList());
     this.historyPrefix = task.getFirstPosition() == 0 ? entries : List.of();
-    this.seenBytes = HistoryBlocks.computeExpandedSize(task);
+    this.deliveredBytes = HistoryBlocks.computeExpandedSize(task);
+    this.seenBytes = deliveredBytes;
     BlockedHandler cached = cache.isEmpty() ? null : cache.remove(RunIdentity.of(task));
     this.isAdmittedToCache = cached != null || cache.admitHandler();
     if (cached != null && !cached.canResume(task)) {
@@ -77,7 +80,7 @@ final class TaskHandler {
       execution = cached.execution();
       isBlocked = true;
       resumePosition = cached.position();
-      seenBytes += cached.sizeBytes() - task.getInput().getSerializedSize();
+      seenBytes += cached.sizeBytes() - getHeldBytes() - task.getInput().getSerializedSize();
       int offset = countEntriesBeforeResume(task.getFirstPosition());
       if (offset >= 0 && offset < entries.size()) {
         resumeEntries = entries.subList(offset, entries.size());
@@ -87,6 +90,16 @@ final class TaskHandler {
 
   int getHistoryLength() {
     return historyLength;
+  }
+
+  /** Returns what the handler may refer to beyond its task. It is constant while that executes. */
+  long getAccumulatedBytes() {
+    return seenBytes - deliveredBytes;
+  }
+
+  /** Returns {@link HandlerExecution#getHeldBytes} of a blocked handler, or 0. */
+  long getHeldBytes() {
+    return isBlocked ? requireNonNull(execution).getHeldBytes() : 0;
   }
 
   /** Returns the position of the next entry that the handler reads. */
@@ -196,8 +209,8 @@ final class TaskHandler {
   void onSuspended(CommandResult result) {
     // A node of 0.4.0 answers a truncated commit with OK.
     if (isCacheable() && !Results.mayBeTruncated(pendingCommands.getFirst().getCommit(), result)) {
+      long sizeBytes = seenBytes + getHeldBytes() + pendingCommands.getFirst().getSerializedSize();
       isBlocked = false;
-      long sizeBytes = seenBytes + pendingCommands.getFirst().getSerializedSize();
       cache.put(
           RunIdentity.of(task),
           new BlockedHandler(

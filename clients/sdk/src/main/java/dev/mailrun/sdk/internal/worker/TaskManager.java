@@ -67,6 +67,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final Map<String, HostedWorkflow> workflowsByName = new HashMap<>();
   private final HandlerScheduler scheduler;
   private final ResultBudget resultBudget;
+  private final HandlerMemory handlerMemory;
   private final CreditAllocator creditAllocator;
   private final HandlerCache cache;
   private final TaskReclaimer reclaimer;
@@ -75,6 +76,10 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   private final Semaphore readAheadPermits = new Semaphore(MAX_READ_AHEAD_PAGES);
   private final Set<ActiveTask> unfinishedTasks = new LinkedHashSet<>();
   private final Set<ActiveTask> tasksAwaitingLease = new LinkedHashSet<>();
+
+  /** Maps each task that the {@link #handlerMemory} has refused to the time of that refusal. */
+  private final Map<ActiveTask, Long> tasksAwaitingMemory = new LinkedHashMap<>();
+
   private final Queue<PostedDecision> postedDecisions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean wakeUpPending = new AtomicBoolean();
   private final AtomicBoolean isExpeditedTurnPending = new AtomicBoolean();
@@ -98,6 +103,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     this.scheduler =
         new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes, workflows.size());
     this.resultBudget = new ResultBudget(2 * settings.maxTaskBytes());
+    this.handlerMemory = new HandlerMemory(settings.maxTaskBytes(), settings.maxConcurrentTasks());
     this.creditAllocator = new CreditAllocator(scheduler, workflowsByName);
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);
     this.reclaimer = new TaskReclaimer(loop, sessionsByAddress, sessionOpener, this);
@@ -139,6 +145,11 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   @Override
+  public HandlerMemory getHandlerMemory() {
+    return handlerMemory;
+  }
+
+  @Override
   public int getMaxConcurrentTasks() {
     return scheduler.getMaxRunningCount();
   }
@@ -173,6 +184,12 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     reclaimer.onTick();
     scheduler.withdrawOverdueHandlers(loop.getNanoTime()).forEach(this::releaseUnstarted);
     releaseOverdueTasks();
+    tasksAwaitingMemory.entrySet().stream()
+        .filter(
+            entry -> loop.getNanoTime() - entry.getValue() > HandlerScheduler.QUEUE_TIMEOUT_NANOS)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::releaseForMemory);
     for (ActiveTask task : unfinishedTasks) {
       TaskAssignment assignment = task.getAssignment();
       boolean isNodeSilent = assignment != null && assignment.session().isSilent();
@@ -185,6 +202,11 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         turns.requestTurn();
       }
     }
+  }
+
+  private void releaseForMemory(ActiveTask task) {
+    handlerMemory.recordRefusal(task);
+    release(task);
   }
 
   private void releaseOverdueTasks() {
@@ -293,7 +315,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     unfinishedTasks.add(task);
     hasReceivedTask = true;
     scheduler.onTaskAdded(task);
-    scheduler.enqueue(task, loop.getNanoTime());
+    enqueueWithMemory(task, handlerMemory.pollRefusedBytes(task));
     reclaimer.onTaskAdded(task);
     if (hostMonitor != null) {
       hostMonitor.onTaskAdded(task);
@@ -390,14 +412,41 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     if (!task.hasUnrecordedWork() && mustYield(task)) {
       release(task);
     } else if (!releaseIfIdle(task)) {
+      enqueueWithMemory(task, 0);
+    }
+  }
+
+  /** A task that has made progress does not wait, since its next one may need far less memory. */
+  private void enqueueWithMemory(ActiveTask task, long expectedBytes) {
+    if (task.reserveHandlerMemory(Math.max(expectedBytes, task.handler.getHeldBytes()))) {
       scheduler.enqueue(task, loop.getNanoTime());
+    } else if (task.handler.hasCommittedEntries()) {
+      release(task);
+    } else {
+      scheduler.dequeue(task);
+      tasksAwaitingMemory.put(task, loop.getNanoTime());
+    }
+  }
+
+  private void admitTasksAwaitingMemory() {
+    for (ActiveTask task : handlerMemory.listAdmittedTasks()) {
+      if (tasksAwaitingMemory.remove(task) != null) {
+        scheduler.enqueue(task, loop.getNanoTime());
+      }
     }
   }
 
   /** A task's commit may return before a waiting node can use the credit for its handler. */
   private boolean mustYield(ActiveTask task) {
     long nowNanos = loop.getNanoTime();
+    // The handler's commit ended where it unwound, so the replay of this task would mute its code.
+    if (task.wasMemoryRefused() && task.handler.hasCommittedEntries()) {
+      return true;
+    }
     return scheduler.mustYieldMemory(task, nowNanos)
+        || (task.hasLargeHandler()
+            && task.hasUsedTimeSlice(nowNanos)
+            && !tasksAwaitingMemory.isEmpty())
         || (task.hasUsedTimeSlice(nowNanos) && creditAllocator.isLastHandlerAwaited(task.workflow));
   }
 
@@ -436,6 +485,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     wakeUpPending.set(false);
     for (var posted = postedDecisions.poll(); posted != null; posted = postedDecisions.poll()) {
       onDecision(posted.task(), posted.decision());
+    }
+    if (!tasksAwaitingMemory.isEmpty()) {
+      admitTasksAwaitingMemory();
     }
     startHandlers();
   }
@@ -595,12 +647,13 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
 
   /** Ends a task that no node assigns to this worker. An executing handler is interrupted first. */
   private void end(ActiveTask task) {
-    if (stopping || scheduler.isConstrained()) {
+    if (stopping || scheduler.isConstrained() || !tasksAwaitingMemory.isEmpty()) {
       turns.requestTurn();
     }
     task.setAssignment(null);
     unfinishedTasks.remove(task);
     tasksAwaitingLease.remove(task);
+    tasksAwaitingMemory.remove(task);
     reclaimer.remove(task);
     if (hostMonitor != null) {
       hostMonitor.onTaskEnded(task);
@@ -611,6 +664,9 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     } else {
       task.transitionTo(State.ENDED);
       scheduler.onTaskEnded(task);
+      if (task.hasLargeHandler()) {
+        handlerMemory.release(task);
+      }
       task.handler.close();
       task.pager.close();
     }

@@ -11,7 +11,8 @@ import java.util.Map;
  * @param accessToken empty if the cluster has no tokens
  * @param maxConcurrentTasks the number of handlers that execute at once
  * @param maxTaskBytes the serialized size of tasks and their results. Cached handlers take half as
- *     much again, and the expected results of running steps twice as much
+ *     much again, what handlers accumulate as much, and the expected results of running steps twice
+ *     as much
  * @param maxCachedHandlers the number of suspended handlers of long runs that stay in memory
  * @param declaredChanges by workflow. One without an entry declares that it has no change
  */

@@ -6,6 +6,7 @@ import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.RunStatus;
 import dev.mailrun.sdk.EventKey;
+import dev.mailrun.sdk.internal.foreign.ForeignContext;
 import dev.mailrun.sdk.internal.replay.HandlerEnvironment;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
@@ -13,6 +14,7 @@ import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -447,6 +449,104 @@ final class ThreadedWorkerTest {
 
       assertThat(delayed.getResultJson()).isEqualTo("1");
     }
+  }
+
+  /** Each history has 4 MB, so only the first large handler may hold all of it. */
+  @Test
+  void largeHistoriesAreReplayedOneAtATime() {
+    var holderCount = new AtomicInteger();
+    var maxHolderCount = new AtomicInteger();
+    Workflow<Integer, ?> handler =
+        (context, unused) -> {
+          for (int index = 0; index < 40; index++) {
+            context.step("export", String.class, step -> "x".repeat(100_000));
+          }
+          context.waitFor(NUMBER);
+          context.step(
+              "sum",
+              step -> {
+                maxHolderCount.accumulateAndGet(holderCount.incrementAndGet(), Math::max);
+                Thread.sleep(300);
+                holderCount.decrementAndGet();
+              });
+          return 0;
+        };
+    List<String> runIds = List.of("first", "second", "third");
+    harness.setLimits(100, 1 << 30, 0);
+    harness.deploy(handler);
+    runIds.forEach(runId -> harness.submitStart(runId, null));
+    harness.waitUntilIdle();
+    harness.stopWorker();
+    runIds.forEach(runId -> harness.submitSend(runId, NUMBER, 1));
+    harness.setLimits(100, 2 << 20, 0);
+
+    harness.deploy(handler);
+    harness.waitUntil(() -> areCompleted(runIds));
+
+    assertThat(maxHolderCount).hasValue(1);
+  }
+
+  @Test
+  void handlerThatIsRefusedMemoryRecordsItsStepAndContinuesLater() {
+    var bookCount = new AtomicInteger();
+    var holderCount = new AtomicInteger();
+    var end = new CountDownLatch(1);
+    harness.setLimits(100, 1 << 20, 0);
+    harness.deploy(
+        (context, unused) -> {
+          executionCount.incrementAndGet();
+          context.step("book", Integer.class, step -> bookCount.incrementAndGet());
+          context.setLabel("stage", "booked");
+          return ((ForeignContext) context)
+              .callHolding(
+                  1 << 20,
+                  () ->
+                      context.step(
+                          "hold",
+                          Boolean.class,
+                          step ->
+                              holderCount.incrementAndGet() > 0 && end.await(1, TimeUnit.MINUTES)));
+        });
+    harness.submitStart("first", null);
+    harness.waitUntil(() -> holderCount.get() == 1);
+    int firstExecutionCount = executionCount.get();
+
+    harness.submitStart("second", null);
+    harness.waitUntil(
+        () -> executionCount.get() > 2 * firstExecutionCount || holderCount.get() > 1);
+    assertThat(holderCount).hasValue(1);
+    end.countDown();
+    harness.waitUntil(() -> areCompleted(List.of("first", "second")));
+
+    assertThat(bookCount).hasValue(2);
+    assertThat(harness.describe("second").toString()).contains("booked");
+  }
+
+  @Test
+  void repliesThatFillACommitAreCommittedBeforeTheNext() {
+    var commitCounts = new ArrayList<Integer>();
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    IntStream.range(0, 20)
+        .forEach(index -> harness.submitSend(WorkerHarness.RUN_ID, NUMBER, index));
+
+    harness.deploy(
+        (context, unused) -> {
+          for (var event : context.closeMailbox()) {
+            event.reply("x".repeat(1_000_000));
+            commitCounts.add(harness.getCommits().size());
+          }
+          return 0;
+        });
+    harness.waitUntilIdle();
+
+    assertThat(commitCounts).hasSize(20);
+    assertThat(commitCounts.getLast()).isGreaterThan(commitCounts.getFirst());
+    assertThat(harness.getResultJson()).isEqualTo("0");
+  }
+
+  private boolean areCompleted(List<String> runIds) {
+    return runIds.stream()
+        .allMatch(runId -> harness.describe(runId).getStatus() == RunStatus.RUN_STATUS_COMPLETED);
   }
 
   /** The worker has memory for one such round. */
