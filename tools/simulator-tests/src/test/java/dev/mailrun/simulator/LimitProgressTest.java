@@ -17,7 +17,6 @@ import dev.mailrun.simulator.cluster.SimulatedWorker;
 import dev.mailrun.simulator.runtime.Latency;
 import dev.mailrun.simulator.runtime.Scheduler;
 import dev.mailrun.simulator.workload.Operator;
-import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +26,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps start when their rate limit has permits. All runs are in one partition. */
 class LimitProgressTest {
@@ -58,11 +59,28 @@ class LimitProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "LimitDispatcher closes a queue only when it is empty",
-      messagePattern = "attempts under the unused limit")
   void stepUnderAnUnusedLimitStartsWhileAllQueuesHaveWaitingRuns() {
     verifyUnusedLimit(QUEUE_CAPACITY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitsBeyondTheCapacityAreServedInTurn(boolean hasConcurrencyLimit) {
+    cluster.addWorker(
+        defineWorkflow(
+            3,
+            runId -> {
+              double perSecond = runId.startsWith("waiting-") ? 0.001 : 0.2;
+              StepOptions options = StepOptions.DEFAULT.withRateLimit(runId, perSecond);
+              return hasConcurrencyLimit ? options.withConcurrencyLimit(runId, 1) : options;
+            }));
+    List<String> waitingRunIds = startRuns("waiting-", 4 * QUEUE_CAPACITY);
+    List<String> servedRunIds = startRuns("served-", QUEUE_CAPACITY);
+
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(waitingRunIds).allMatch(runId -> Collections.frequency(attemptRunIds, runId) == 1);
+    assertThat(servedRunIds).allMatch(runId -> Collections.frequency(attemptRunIds, runId) == 3);
   }
 
   @Test
@@ -81,9 +99,6 @@ class LimitProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "the permit of a rate limit is valid for at most 795 ms",
-      messagePattern = "attempts on the distant worker")
   void stepStartsOnAWorkerBeyond795Millis() {
     verifyDistantWorker(900);
   }

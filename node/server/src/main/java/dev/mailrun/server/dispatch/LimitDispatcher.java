@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.engine.cache.RunHandle;
+import dev.mailrun.engine.index.DueIndex;
 import dev.mailrun.engine.limit.LimitIndex;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.LimitStatus;
@@ -27,10 +28,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +41,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A run with two limits first takes the permits of its concurrency limit, and keeps them while
  * it waits for its rate limit. Those of a rate limit cannot be kept, so no two runs deadlock.
+ *
+ * <p>Only the <i>active</i> queues read their runs from the index. If there are too many, a new one
+ * replaces the least recently served, and a scan of the index activates the others in turn.
  */
 final class LimitDispatcher {
-  /** Further queues stay in the store until others are empty. */
-  private static final int MAX_QUEUES = 4_096;
+  private static final int MAX_ACTIVE_QUEUES = 4_096;
 
   /** The entries that all queues together keep in memory, unless each has only the minimum. */
   private static final int MAX_BUFFERED_ENTRIES = 65_536;
 
   private static final int MIN_HEAD_CAPACITY = 16;
-  private static final long DISCOVERY_PERIOD_NANOS = SECONDS.toNanos(1);
+  static final long DISCOVERY_PERIOD_NANOS = SECONDS.toNanos(1);
 
   final SparePermits sparePermits;
   private final Leadership leadership;
@@ -60,12 +65,18 @@ final class LimitDispatcher {
   private final Map<String, PermitTiming> timingsByQueueName = new HashMap<>();
   private final Set<LimitQueue> queuesToPoll = new LinkedHashSet<>();
 
-  /** Whether the index may have a queue that is not in {@link #queuesByName}. */
+  /** From the one that was least recently activated or served. */
+  private final SequencedSet<LimitQueue> activeQueues = new LinkedHashSet<>();
+
+  /** The runs whose last permit has expired before their step. */
+  private final SequencedSet<String> missedRunIds = new LinkedHashSet<>();
+
+  /** Whether the index may have a queue that is not active. */
   private boolean hasUnknownQueues = true;
 
   private boolean awaitsReclaims;
   private boolean isDiscovering;
-  private boolean hasSkippedQueue;
+  private DueIndex.@Nullable Entry lastDiscoveredEntry;
   private long nextDiscoveryNanos;
 
   LimitDispatcher(
@@ -87,9 +98,9 @@ final class LimitDispatcher {
   /** Adds an unassigned run that has an entry in LIMITED. */
   void addRun(RunHandle run) {
     String name = run.getIndexEntries().getQueueName();
-    if (queuesByName.containsKey(name) || (countFreeQueues() > 0 && !hasSkippedQueue)) {
-      LimitQueue queue = openQueue(name);
-      queue.head.addRun(QueuedRun.of(run));
+    if (canActivateQueue(name)) {
+      LimitQueue queue = activateQueue(name);
+      queue.addRun(QueuedRun.of(run));
       PermitRequest request = getRequest(run);
       queue.recordValue(run, request, 0);
       if (request.getLimitsCount() > 1) {
@@ -97,17 +108,40 @@ final class LimitDispatcher {
       }
     } else {
       hasUnknownQueues = true;
-      hasSkippedQueue = true;
     }
   }
 
   private int countFreeQueues() {
-    return Math.min(MAX_QUEUES, queueCapacity) - queuesByName.size();
+    return Math.min(MAX_ACTIVE_QUEUES, queueCapacity) - activeQueues.size();
+  }
+
+  private boolean canActivateQueue(String name) {
+    return activeQueues.contains(queuesByName.get(name))
+        || countFreeQueues() > 0
+        || activeQueues.getFirst().isReplaceable();
+  }
+
+  private LimitQueue activateQueue(String name) {
+    LimitQueue queue = openQueue(name);
+    if (activeQueues.add(queue)) {
+      queue.activate(hasUnknownQueues || isDiscovering);
+      while (countFreeQueues() < 0 && activeQueues.getFirst().isReplaceable()) {
+        activeQueues.removeFirst().deactivate();
+        hasUnknownQueues = true;
+      }
+    }
+    return queue;
+  }
+
+  /** Notes that {@code queue} has passed on a permit. */
+  void recordPermit(LimitQueue queue) {
+    if (activeQueues.contains(queue)) {
+      activeQueues.addLast(queue);
+    }
   }
 
   private LimitQueue openQueue(String name) {
-    return queuesByName.computeIfAbsent(
-        name, _ -> new LimitQueue(this, leadership, name, hasUnknownQueues || isDiscovering));
+    return queuesByName.computeIfAbsent(name, _ -> new LimitQueue(this, leadership, name));
   }
 
   /** Opens the queue of the second limit of {@code request}. */
@@ -141,7 +175,7 @@ final class LimitDispatcher {
    */
   void poll(boolean awaitsReclaims) {
     this.awaitsReclaims = awaitsReclaims;
-    if (hasUnknownQueues && !isDiscovering && countFreeQueues() > 0) {
+    if (hasUnknownQueues && !isDiscovering) {
       discoverQueues();
     }
     if (queuesToPoll.isEmpty()) {
@@ -158,6 +192,7 @@ final class LimitDispatcher {
       } else if (queue.isIdle()) {
         queue.close();
         queuesByName.remove(queue.name, queue);
+        activeQueues.remove(queue);
         queuesToPoll.remove(queue);
       }
     }
@@ -179,29 +214,33 @@ final class LimitDispatcher {
               }
             });
     SlotRange slots = leadership.getReplica().getSlots();
-    Set<String> known = Set.copyOf(queuesByName.keySet());
-    int maxCount = countFreeQueues() + 1;
+    Set<String> known = activeQueues.stream().map(queue -> queue.name).collect(Collectors.toSet());
+    names.removeAll(known);
+    long replaceableCount = activeQueues.stream().takeWhile(LimitQueue::isReplaceable).count();
+    int maxCount = (int) Math.max(0, countFreeQueues() + replaceableCount);
+    DueIndex.Entry previous = lastDiscoveredEntry;
     leadership
         .getContext()
         .scanStore(
-            store -> LimitScans.findQueueNames(store, slots, known, maxCount),
-            found -> {
-              names.addAll(found);
-              finishDiscovery(names, found.size() == maxCount);
-            });
+            store -> LimitScans.findQueues(store, slots, previous, known, maxCount),
+            found -> finishDiscovery(found, names, found.size() == maxCount));
   }
 
-  private void finishDiscovery(Set<String> names, boolean isPartial) {
+  private void finishDiscovery(
+      List<DueIndex.Entry> found, Set<String> unstoredNames, boolean isPartial) {
     hasUnknownQueues |= isPartial;
-    for (String name : names) {
-      if (countFreeQueues() > 0 || queuesByName.containsKey(name)) {
-        requestPoll(openQueue(name));
+    for (DueIndex.Entry entry : found) {
+      activateQueue(entry.workflow());
+      lastDiscoveredEntry = entry;
+    }
+    for (String name : unstoredNames) {
+      if (canActivateQueue(name)) {
+        activateQueue(name);
       } else {
         hasUnknownQueues = true;
       }
     }
     isDiscovering = false;
-    hasSkippedQueue = hasUnknownQueues;
     if (hasUnknownQueues) {
       nextDiscoveryNanos = getNanoTime() + DISCOVERY_PERIOD_NANOS;
       PartitionContext context = leadership.getContext();
@@ -223,7 +262,7 @@ final class LimitDispatcher {
 
   private PermitTiming getTiming(String queueName) {
     PermitTiming timing = timingsByQueueName.computeIfAbsent(queueName, _ -> new PermitTiming());
-    if (timingsByQueueName.size() > 2 * MAX_QUEUES) {
+    if (timingsByQueueName.size() > 2 * MAX_ACTIVE_QUEUES) {
       timingsByQueueName.keySet().removeIf(name -> !queuesByName.containsKey(name));
     }
     return timing;
@@ -232,9 +271,14 @@ final class LimitDispatcher {
   /** Lets later permits last longer, if that of {@code assignment} has expired before its step. */
   void onTaskEnded(Assignment assignment) {
     Permit permit = assignment.ratePermit;
+    boolean hasMissedBefore = missedRunIds.remove(assignment.runId);
     if (permit != null && assignment.permitReturnNanos.isPresent()) {
       getTiming(LimitIndex.formatQueueName(permit.getLimitsList().getLast(), assignment.workflow))
-          .recordMiss(permit, assignment.permitReturnNanos.getAsLong());
+          .recordMiss(permit, assignment.permitReturnNanos.getAsLong(), hasMissedBefore);
+      missedRunIds.add(assignment.runId);
+      if (missedRunIds.size() > MAX_BUFFERED_ENTRIES) {
+        missedRunIds.removeFirst();
+      }
     }
   }
 
@@ -261,10 +305,7 @@ final class LimitDispatcher {
   /** Yields the {@link ExcludedRuns} again. */
   void rescanRuns() {
     hasUnknownQueues = true;
-    for (LimitQueue queue : queuesByName.values()) {
-      queue.head.rescanIndex();
-      requestPoll(queue);
-    }
+    activeQueues.forEach(LimitQueue::rescanIndex);
   }
 
   boolean hasWorker(String workflow) {

@@ -14,7 +14,10 @@ import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.transport.EventLoop;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The runs of one workflow in one partition that wait for one limit. It loads the oldest, requests
  * permits while a worker could take them, and passes each permit on when it falls due.
+ *
+ * <p>An inactive queue leaves its runs in the index. It only finishes its open request, renews the
+ * permits of tasks, and serves the runs that the queues of concurrency limits have passed to it.
  */
 final class LimitQueue {
   /** The loaded runs beyond those for which permits have arrived. */
@@ -37,6 +43,9 @@ final class LimitQueue {
 
     /** The permits of its concurrency limit, while it waits for its rate limit. */
     @Nullable HeldPermits heldPermits;
+
+    /** The last queue to which it was added. */
+    private @Nullable LimitQueue queue;
 
     Waiter(RunHandle run) {
       this.run = run;
@@ -68,15 +77,24 @@ final class LimitQueue {
 
     void release() {
       requireNonNull(client).addUsedPermits(-permit.getStepCount());
+      holders.remove(this);
       requestPoll();
     }
   }
 
   final String name;
-  final QueueHead head;
   private final LimitDispatcher dispatcher;
   private final Leadership leadership;
   private final TreeMap<QueuedRun, Waiter> waiters = new TreeMap<>();
+
+  /** The runs that have taken permits of this concurrency limit, and not yet released them. */
+  private final Map<HeldPermits, Waiter> holders = new LinkedHashMap<>();
+
+  /** Null while the queue is inactive. */
+  private @Nullable QueueHead head;
+
+  private long activationNanos;
+  private boolean hasAnswerSinceActivation;
 
   /** Null until a loaded run has revealed the limit. */
   private @Nullable PermitClient client;
@@ -86,11 +104,48 @@ final class LimitQueue {
   private boolean isStarved;
   private EventLoop.@Nullable ScheduledTask timer;
 
-  LimitQueue(LimitDispatcher dispatcher, Leadership leadership, String name, boolean mayHaveRuns) {
+  LimitQueue(LimitDispatcher dispatcher, Leadership leadership, String name) {
     this.dispatcher = dispatcher;
     this.leadership = leadership;
     this.name = name;
+  }
+
+  /** Without {@code mayHaveRuns}, the index has only the runs that are added from now on. */
+  void activate(boolean mayHaveRuns) {
     head = new QueueHead(leadership, name, mayHaveRuns, this::requestPoll);
+    activationNanos = leadership.getContext().loop().getNanoTime();
+    hasAnswerSinceActivation = false;
+    requestPoll();
+  }
+
+  void deactivate() {
+    head = null;
+    requestPoll();
+  }
+
+  /** Returns whether this active queue has had the time to get a permit. */
+  boolean isReplaceable() {
+    return hasAnswerSinceActivation
+        && leadership.getContext().loop().getNanoTime() - activationNanos
+            >= LimitDispatcher.DISCOVERY_PERIOD_NANOS;
+  }
+
+  void addRun(QueuedRun entry) {
+    requireNonNull(head).addRun(entry);
+  }
+
+  void rescanIndex() {
+    requireNonNull(head).rescanIndex();
+    requestPoll();
+  }
+
+  private NavigableSet<QueuedRun> getUnloadedRuns() {
+    return head == null ? Collections.emptyNavigableSet() : head.getOldest();
+  }
+
+  private void onAnswer() {
+    hasAnswerSinceActivation = true;
+    requestPoll();
   }
 
   void requestPoll() {
@@ -102,7 +157,7 @@ final class LimitQueue {
     StepLimit limit = request.getLimits(limitIndex);
     if (client == null) {
       workflow = run.getWorkflow();
-      client = dispatcher.createClient(name, limit, this::requestPoll);
+      client = dispatcher.createClient(name, limit, this::onAnswer);
       client.adoptPermits(dispatcher.sparePermits, name);
     }
     // After a correction of cluster time, the request may seem to be from the future.
@@ -121,6 +176,7 @@ final class LimitQueue {
   }
 
   void addWaiter(Waiter waiter) {
+    waiter.queue = this;
     Waiter previous = waiters.put(waiter.entry, waiter);
     if (previous != null) {
       previous.release();
@@ -160,15 +216,37 @@ final class LimitQueue {
       if (!permits.hasDuePermit() || isStarved || loadingCount == 0) {
         permits.releaseSparePermits();
       }
+      if (head == null && !permits.awaitsGrant() && permits.countSparePermits() == 0) {
+        dropWaiters();
+      }
       if (permits.canRequestPermits()) {
+        int loadedCount = waiters.size() + loadingCount;
         permits.requestPermits(
             next == null ? List.of() : listQueueTimes(permits),
-            head.estimateCount(waiters.size() + loadingCount));
+            head == null ? loadedCount : head.estimateCount(loadedCount));
       }
       scheduleTimer(permits.getTimerDelayNanos());
     }
-    head.refill(headCapacity);
+    if (head != null) {
+      head.refill(headCapacity);
+    }
     return isStarved;
+  }
+
+  /** Unloads the runs of this queue's index entries, also those that wait for their rate limit. */
+  private void dropWaiters() {
+    Stream.concat(
+            waiters.values().stream().filter(waiter -> waiter.heldPermits == null),
+            holders.values().stream())
+        .toList()
+        .forEach(waiter -> requireNonNull(waiter.queue).dropWaiter(waiter));
+  }
+
+  private void dropWaiter(Waiter waiter) {
+    if (waiters.remove(waiter.entry, waiter)) {
+      waiter.release();
+      requestPoll();
+    }
   }
 
   private void loadRuns() {
@@ -176,7 +254,7 @@ final class LimitQueue {
         Math.min(
             MAX_LOADED_COUNT, LOAD_AHEAD_COUNT + (client == null ? 0 : client.countSparePermits()));
     // A run that returns after a missed permit is older than the loaded ones.
-    for (var oldest = head.getOldest();
+    for (var oldest = getUnloadedRuns();
         !oldest.isEmpty()
             && (waiters.size() + loadingCount < targetCount
                 || (loadingCount == 0
@@ -227,10 +305,12 @@ final class LimitQueue {
   }
 
   private void passPermit(Waiter waiter, Permit permit) {
+    dispatcher.recordPermit(this);
     if (permit.hasExpiresAtNanos()) {
       dispatcher.startTask(waiter, permit);
     } else {
       waiter.heldPermits = new HeldPermits(permit);
+      holders.put(waiter.heldPermits, waiter);
       dispatcher.continueWithPermits(waiter);
     }
   }
@@ -239,10 +319,11 @@ final class LimitQueue {
   private List<Long> listQueueTimes(PermitClient permits) {
     return Stream.concat(
             waiters.values().stream()
+                .filter(waiter -> head != null || waiter.heldPermits != null)
                 .flatMap(
                     waiter ->
                         Collections.nCopies(waiter.request.getStepCount(), waiter.entry).stream()),
-            head.getOldest().stream())
+            getUnloadedRuns().stream())
         .skip(permits.countSparePermits())
         .limit(permits.getMaxRequestedCount())
         .map(QueuedRun::queueTime)
@@ -262,7 +343,7 @@ final class LimitQueue {
   }
 
   boolean isIdle() {
-    return head.isEmpty()
+    return (head == null || head.isEmpty())
         && waiters.isEmpty()
         && loadingCount == 0
         && (client == null || client.isIdle());

@@ -251,7 +251,8 @@ final class LimitLedger {
   /** Returns whether a new ledger would issue no permit earlier than this one. */
   boolean isIdle(long nowNanos) {
     return requestersById.isEmpty()
-        && (limit.hasCount() || getNextStartNanos(nowNanos) == nowNanos);
+        && (limit.hasCount()
+            || (getNextStartNanos(nowNanos) == nowNanos && !schedule.hasOpenSpan(nowNanos)));
   }
 
   boolean isExpired(long nowNanos) {

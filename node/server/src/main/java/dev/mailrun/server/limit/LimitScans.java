@@ -6,12 +6,14 @@ import dev.mailrun.engine.store.Table;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The reads of LIMITED, whose keys are ordered by slot first. All of them block. */
 public final class LimitScans {
@@ -20,21 +22,37 @@ public final class LimitScans {
 
   private LimitScans() {}
 
-  /** Returns up to {@code maxCount} names of queues that have entries and are not {@code known}. */
-  public static List<String> findQueueNames(
-      KeyValueReader store, SlotRange slots, Set<String> known, int maxCount) {
-    Set<String> names = new LinkedHashSet<>();
-    try (KeyValueReader.Cursor cursor = openCursor(store, slots.endSlot())) {
-      byte[] key = Slots.encodeKeyPrefix(slots.firstSlot());
-      while (names.size() < maxCount && cursor.seek(key)) {
-        DueIndex.Entry entry = DueIndex.decodeKey(cursor.getKey());
-        if (!known.contains(entry.workflow())) {
-          names.add(entry.workflow());
+  /**
+   * Returns one entry each of up to {@code maxCount} queues that are not {@code known}. The scan
+   * begins after the queue of {@code previous} in its slot, and wraps around.
+   */
+  public static List<DueIndex.Entry> findQueues(
+      KeyValueReader store,
+      SlotRange slots,
+      DueIndex.@Nullable Entry previous,
+      Set<String> known,
+      int maxCount) {
+    byte[] firstKey = Slots.encodeKeyPrefix(slots.firstSlot());
+    byte[] startKey = previous == null ? firstKey : encodeKeyAfterQueue(previous);
+    Map<String, DueIndex.Entry> entriesByName = new LinkedHashMap<>();
+    for (byte[][] range :
+        new byte[][][] {{startKey, Slots.encodeKeyPrefix(slots.endSlot())}, {firstKey, startKey}}) {
+      try (KeyValueReader.Cursor cursor = store.openCursor(Table.LIMITED, range[1])) {
+        byte[] key = range[0];
+        while (entriesByName.size() < maxCount && cursor.seek(key)) {
+          DueIndex.Entry entry = DueIndex.decodeKey(cursor.getKey());
+          if (!known.contains(entry.workflow())) {
+            entriesByName.putIfAbsent(entry.workflow(), entry);
+          }
+          key = encodeKeyAfterQueue(entry);
         }
-        key = DueIndex.encodeSeekKey(entry.slot(), entry.workflow(), Long.MAX_VALUE);
       }
     }
-    return List.copyOf(names);
+    return List.copyOf(entriesByName.values());
+  }
+
+  private static byte[] encodeKeyAfterQueue(DueIndex.Entry entry) {
+    return DueIndex.encodeSeekKey(entry.slot(), entry.workflow(), Long.MAX_VALUE);
   }
 
   /** Returns the first {@code maxCount} entries of a queue from {@code first} on. */

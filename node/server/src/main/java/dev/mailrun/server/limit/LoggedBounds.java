@@ -3,6 +3,7 @@ package dev.mailrun.server.limit;
 import static dev.mailrun.server.limit.LimitLedger.MAX_HORIZON_NANOS;
 import static dev.mailrun.server.limit.LimitLedger.MIN_HORIZON_NANOS;
 import static dev.mailrun.server.limit.PermitValidity.DEFAULT_VALIDITY_NANOS;
+import static dev.mailrun.server.limit.PermitValidity.MAX_SINGLE_MISS_VALIDITY_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.mailrun.protocol.PermitBounds;
@@ -15,7 +16,10 @@ import java.util.function.Supplier;
  * split, pauses and slows down only as much as the permits of its predecessors require.
  */
 final class LoggedBounds {
-  /** It exceeds the longest horizon and span, so no permit depends on bounds that are lowered. */
+  /**
+   * With the logged validity, it exceeds the longest horizon and span. So no permit depends on
+   * bounds that are lowered.
+   */
   static final long LOWERING_DELAY_NANOS = SECONDS.toNanos(3);
 
   final long inheritedHorizonNanos;
@@ -70,7 +74,8 @@ final class LoggedBounds {
     if (!applied.get().equals(proposed)) {
       return;
     }
-    if (nowNanos - periodStartNanos >= LOWERING_DELAY_NANOS) {
+    long excessNanos = Math.max(0, proposed.getValidityNanos() - MAX_SINGLE_MISS_VALIDITY_NANOS);
+    if (nowNanos - periodStartNanos >= LOWERING_DELAY_NANOS + excessNanos) {
       proposeBounds(requiredHorizonNanos, requiredValidityNanos);
       periodStartNanos = nowNanos;
       requiredHorizonNanos = 0;

@@ -171,7 +171,12 @@ public final class PermitClient {
   public boolean canRequestPermits() {
     return unansweredSequences.size() < 2
         && loop.getNanoTime() - retryNanos >= 0
-        && !(isPolling() && lastRequest.getQueueTimesCount() > 0 && !isOutdated());
+        && !(awaitsGrant() && !isOutdated());
+  }
+
+  /** Returns whether the last request asks for permits, and is unanswered. */
+  public boolean awaitsGrant() {
+    return isPolling() && lastRequest.getQueueTimesCount() > 0;
   }
 
   private boolean isPolling() {
@@ -277,9 +282,11 @@ public final class PermitClient {
     if (grant.getStartOffsetsNanosCount() > 0) {
       Window last = windows.getLast();
       long useNanos = nowNanos + Math.max(0, last.startNanos() - nowNanos);
-      if (last.expiryNanos() - useNanos < MIN_VALIDITY_NANOS) {
-        timing.recordMiss(last.createPermit().build(), useNanos);
+      boolean isLate = last.expiryNanos() - useNanos < MIN_VALIDITY_NANOS;
+      if (isLate) {
+        timing.recordMiss(last.createPermit().build(), useNanos, timing.wasGrantLate);
       }
+      timing.wasGrantLate = isLate;
     }
   }
 

@@ -27,6 +27,7 @@ public final class PermitIssuer {
   private static final int MAX_RETAINED_LIMITS = 1_024;
 
   private static final int MAX_LIMITS = 65_536;
+  private static final int LONG_PERMIT_VERSION = 5;
 
   private final class Entry {
     final String id;
@@ -95,7 +96,7 @@ public final class PermitIssuer {
     Entry entry = entriesById.computeIfAbsent(id, _ -> new Entry(id, request.getLimit()));
     long arrivalNanos = loop.getNanoTime();
     entry.ledger.addRequest(
-        request,
+        restrictValidity(request),
         arrivalNanos,
         grant ->
             sendGrant(
@@ -103,6 +104,15 @@ public final class PermitIssuer {
                 arrivalNanos,
                 callback));
     entry.issuePermits();
+  }
+
+  /** A successor of version 4 would lower the logged bounds while longer permits are valid. */
+  private AcquirePermits restrictValidity(AcquirePermits request) {
+    long maxNanos = PermitValidity.MAX_SINGLE_MISS_VALIDITY_NANOS;
+    return request.getRequiredValidityNanos() > maxNanos
+            && leadership.getEngine().getPolicy().getStateMachineVersion() < LONG_PERMIT_VERSION
+        ? request.toBuilder().setRequiredValidityNanos(maxNanos).build()
+        : request;
   }
 
   private void sendGrant(

@@ -13,16 +13,27 @@ public final class PermitTiming {
 
   long roundTripNanos;
 
+  /** Whether the permits of the last grant had expired at its arrival. */
+  boolean wasGrantLate;
+
   private long requiredValidityNanos;
 
-  /** Notes that {@code permit} has started no step, and could not have before {@code useNanos}. */
-  public void recordMiss(Permit permit, long useNanos) {
+  /**
+   * Notes that {@code permit} has started no step, and could not have before {@code useNanos}.
+   *
+   * @param isRepeated whether the previous permit on the same path has expired too. That tells a
+   *     lasting delay from a pause
+   */
+  public void recordMiss(Permit permit, long useNanos, boolean isRepeated) {
     // One paused worker at most doubles the validity.
     long increaseNanos =
         Math.min(useNanos - permit.getExpiresAtNanos() + MARGIN_NANOS, permit.getValidityNanos());
     if (increaseNanos > 0) {
+      long nanos = permit.getValidityNanos() + increaseNanos;
       requiredValidityNanos =
-          Math.max(requiredValidityNanos, permit.getValidityNanos() + increaseNanos);
+          Math.max(
+              requiredValidityNanos,
+              isRepeated ? nanos : Math.min(nanos, PermitValidity.MAX_SINGLE_MISS_VALIDITY_NANOS));
     }
   }
 

@@ -14,8 +14,10 @@ final class PermitValidity {
   /** The longest validity that allows the full rate. */
   static final long DEFAULT_VALIDITY_NANOS = MILLISECONDS.toNanos(195);
 
-  /** It allows two thirds of the rate. */
-  static final long MAX_VALIDITY_NANOS = MILLISECONDS.toNanos(795);
+  /**
+   * It allows two thirds of the rate. Only a run that misses permits in a row gets a longer one.
+   */
+  static final long MAX_SINGLE_MISS_VALIDITY_NANOS = MILLISECONDS.toNanos(795);
 
   /** Validities are multiples of it, so that a {@link StartSchedule} tracks few of them. */
   private static final long STEP_NANOS = MILLISECONDS.toNanos(5);
@@ -35,13 +37,19 @@ final class PermitValidity {
   private long lastMissNanos;
   private @Nullable Probe probe;
 
+  /** The longest validity of the next probe. It returns quickly from that of one slow run. */
+  private long maxProbeNanos = Long.MAX_VALUE;
+
   /** Returns an upper bound of the validity of the next permits. */
   long getValidityNanos() {
     return validityNanos;
   }
 
   void recordMiss(long requiredNanos, long nowNanos) {
-    validityNanos = Math.max(validityNanos, normalizeValidity(requiredNanos));
+    if (requiredNanos > validityNanos) {
+      validityNanos = normalizeValidity(requiredNanos);
+      maxProbeNanos = MAX_SINGLE_MISS_VALIDITY_NANOS;
+    }
     lastMissNanos = nowNanos;
     probe = null;
   }
@@ -60,13 +68,14 @@ final class PermitValidity {
     }
     probe =
         new Probe(
-            normalizeValidity(validityNanos * 3 / 4),
+            normalizeValidity(Math.min(validityNanos * 3 / 4, maxProbeNanos)),
             startNanos + validityNanos + REPORT_TIMEOUT_NANOS);
+    maxProbeNanos = Long.MAX_VALUE;
     return probe.validityNanos();
   }
 
   private static long normalizeValidity(long nanos) {
-    long clampedNanos = Math.clamp(nanos, DEFAULT_VALIDITY_NANOS, MAX_VALIDITY_NANOS);
+    long clampedNanos = Math.max(nanos, DEFAULT_VALIDITY_NANOS);
     return Math.ceilDiv(clampedNanos, STEP_NANOS) * STEP_NANOS;
   }
 }

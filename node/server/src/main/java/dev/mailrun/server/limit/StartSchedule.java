@@ -41,6 +41,11 @@ final class StartSchedule {
     return lastStartNanos + gapNanos;
   }
 
+  /** Returns whether the step of an issued permit may share a second with one that starts now. */
+  boolean hasOpenSpan(long nowNanos) {
+    return spanEndsByLength.values().stream().anyMatch(endNanos -> endNanos - nowNanos > 0);
+  }
+
   void addStart(long startNanos, long validityNanos) {
     lastStartNanos = startNanos;
     hasOwnStart = true;

@@ -24,7 +24,7 @@ class LimitLedgerTest {
   private static final PermitBounds MAX_BOUNDS =
       PermitBounds.newBuilder()
           .setHorizonNanos(MAX_HORIZON_NANOS)
-          .setValidityNanos(PermitValidity.MAX_VALIDITY_NANOS)
+          .setValidityNanos(PermitValidity.MAX_SINGLE_MISS_VALIDITY_NANOS)
           .build();
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -121,11 +121,28 @@ class LimitLedgerTest {
     assertThat(proposals).isEmpty();
 
     bounds.requestBounds(0, 0, delayNanos);
-    bounds.requestBounds(MAX_HORIZON_NANOS, PermitValidity.MAX_VALIDITY_NANOS, delayNanos + 1);
+    bounds.requestBounds(
+        MAX_HORIZON_NANOS, PermitValidity.MAX_SINGLE_MISS_VALIDITY_NANOS, delayNanos + 1);
 
     assertThat(proposals).containsExactly(PermitBounds.getDefaultInstance());
     assertThat(bounds.getHorizonNanos()).isEqualTo(LimitLedger.MIN_HORIZON_NANOS);
     assertThat(bounds.getValidityNanos()).isEqualTo(PermitValidity.DEFAULT_VALIDITY_NANOS);
+  }
+
+  @Test
+  void longPermitKeepsItsBoundsAndItsLedger() {
+    long validityNanos = SECONDS.toNanos(10);
+    appliedBounds = PermitBounds.newBuilder().setValidityNanos(validityNanos).build();
+    new LoggedBounds(() -> appliedBounds, proposals::add, 0).requestBounds(0, 0, validityNanos);
+    assertThat(proposals).isEmpty();
+
+    ledger = createLedger(RATE);
+    advanceTo(SECONDS.toNanos(100));
+    submitRequest(createRequest(RATE, "a", 1, 1L).setRequiredValidityNanos(validityNanos));
+    advanceTo(nowNanos + validityNanos);
+    assertThat(ledger.isIdle(nowNanos)).isFalse();
+    advanceTo(nowNanos + SECONDS.toNanos(2));
+    assertThat(ledger.isIdle(nowNanos)).isTrue();
   }
 
   @Test

@@ -27,7 +27,7 @@ class PermitValidityTest {
                 .setValidityNanos(validityNanos)
                 .setExpiresAtNanos(nowNanos + validityNanos)
                 .build();
-        timing.recordMiss(permit, nowNanos + delayNanos);
+        timing.recordMiss(permit, nowNanos + delayNanos, missCount > 0);
         validity.recordMiss(timing.takeRequiredValidityNanos(), nowNanos);
         missCount++;
       }
@@ -40,6 +40,21 @@ class PermitValidityTest {
   void lastingDelayWastesFewPermits() {
     assertThat(usePermits(1_000, MILLISECONDS.toNanos(500))).isLessThan(30);
     assertThat(validityNanos).isLessThanOrEqualTo(MILLISECONDS.toNanos(520));
+  }
+
+  @Test
+  void onlyRepeatedMissesRaiseTheValidityWithoutABound() {
+    long delayNanos = SECONDS.toNanos(5);
+    for (int count = 0; count < 8; count++) {
+      usePermits(1, delayNanos);
+    }
+    assertThat(validityNanos).isEqualTo(PermitValidity.MAX_SINGLE_MISS_VALIDITY_NANOS);
+
+    assertThat(usePermits(10, delayNanos)).isEqualTo(4);
+    assertThat(validityNanos).isGreaterThan(delayNanos);
+
+    usePermits(110, 0);
+    assertThat(validityNanos).isLessThanOrEqualTo(PermitValidity.MAX_SINGLE_MISS_VALIDITY_NANOS);
   }
 
   @Test
