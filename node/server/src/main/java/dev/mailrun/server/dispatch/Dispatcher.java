@@ -9,6 +9,7 @@ import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.LimitStatus;
 import dev.mailrun.protocol.QueryResult;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.ReclaimReport;
 import dev.mailrun.protocol.ReclaimTask;
 import dev.mailrun.protocol.Request;
@@ -373,6 +374,12 @@ public final class Dispatcher {
       PartitionDispatcher partition = findPartition(report.getToken());
       if (partition != null) {
         partition.getReclaimWindow().onReport(session, report.getToken());
+      }
+    }
+    for (QueueProbe answer : frame.getQueueProbesList()) {
+      if (session.getWorkflows().contains(answer.getWorkflow())) {
+        session.getWindow(answer.getWorkflow()).recordAnswer(answer, loop.getNanoTime());
+        turns.requestTurn();
       }
     }
     if (frame.hasWorkflowLimits()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
@@ -46,6 +47,8 @@ public final class WorkerSession {
 
     void sendWaitingRunCount(String workflow, int runCount);
 
+    void sendQueueProbe(QueueProbe probe);
+
     /** Asks the worker to attach to the node at {@code clientAddress} as well. */
     void sendAttachAddress(String clientAddress);
   }
@@ -55,6 +58,7 @@ public final class WorkerSession {
     long heldBytes;
     int reservedCount;
     long reservedBytes;
+    @Nullable TaskWindow window;
   }
 
   final Link link;
@@ -154,6 +158,26 @@ public final class WorkerSession {
         && isWithinWorkflowLimit(workflow, usage)
         && isWithinShare(usage)
         && link.canSendTask();
+  }
+
+  /** Returns whether a task of {@code workflow} that no live command has caused may be sent. */
+  boolean hasRoomForPacedTask(String workflow) {
+    return !hello.getAnswersQueueProbes() || getWindow(workflow).hasRoom();
+  }
+
+  TaskWindow getWindow(String workflow) {
+    Usage usage = requireNonNull(usageByWorkflow.get(workflow));
+    if (usage.window == null) {
+      usage.window = new TaskWindow(taskCount -> sendQueueProbe(workflow, taskCount));
+    }
+    return usage.window;
+  }
+
+  private void sendQueueProbe(String workflow, long taskCount) {
+    if (hello.getAnswersQueueProbes()) {
+      link.sendQueueProbe(
+          QueueProbe.newBuilder().setWorkflow(workflow).setTaskCount(taskCount).build());
+    }
   }
 
   boolean canReclaimTask(String workflow) {

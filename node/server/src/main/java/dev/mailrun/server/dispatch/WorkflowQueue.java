@@ -52,6 +52,13 @@ final class WorkflowQueue {
   }
 
   /**
+   * A run that bypasses the due queues.
+   *
+   * @param isPaced whether a timeout has woken it, so that its task counts in a {@link TaskWindow}
+   */
+  private record LiveRun(String runId, boolean isPaced) {}
+
+  /**
    * A run that has left its queue and is being loaded.
    *
    * @param sweep the sweep that yielded the run, or null
@@ -60,6 +67,7 @@ final class WorkflowQueue {
   private record Candidate(
       String runId,
       boolean isLive,
+      boolean isPaced,
       boolean isRedelivery,
       @Nullable ParkedSweep sweep,
       Runnable requeue) {}
@@ -68,13 +76,19 @@ final class WorkflowQueue {
   private final class CreditReservation {
     private final int sizeBytes = pool.getRecentTaskBytes();
     private @Nullable WorkerSession worker;
+    private final int pacedTaskCount;
     private boolean isReleased;
+
+    CreditReservation(Candidate candidate) {
+      pacedTaskCount = candidate.isPaced() ? 1 : 0;
+    }
 
     /** Does nothing if the read has already completed. */
     void acquire(WorkerSession worker) {
       if (!isReleased) {
         this.worker = worker;
         worker.reserveCredits(pool.workflow, 1, sizeBytes);
+        worker.getWindow(pool.workflow).reserveTasks(pacedTaskCount);
       }
     }
 
@@ -82,6 +96,7 @@ final class WorkflowQueue {
       isReleased = true;
       if (worker != null) {
         worker.reserveCredits(pool.workflow, -1, -sizeBytes);
+        worker.getWindow(pool.workflow).reserveTasks(-pacedTaskCount);
         requestTurn();
       }
     }
@@ -93,11 +108,12 @@ final class WorkflowQueue {
   private final ReclaimWindow reclaimWindow;
   private final WorkerPool pool;
   private final Predicate<WorkerSession> supportedWorkers;
+  private final Predicate<WorkerSession> workersWithRoom;
   private final int capacity;
-  private final ArrayDeque<String> live = new ArrayDeque<>();
+  private final ArrayDeque<LiveRun> live = new ArrayDeque<>();
 
   /** The scheduler has already charged these runs, so they precede all flows. */
-  private final ArrayDeque<String> released = new ArrayDeque<>();
+  private final ArrayDeque<LiveRun> released = new ArrayDeque<>();
 
   private final DueQueue backlog;
   private final DueQueue parked;
@@ -121,6 +137,7 @@ final class WorkflowQueue {
     this.reclaimWindow = reclaimWindow;
     this.pool = pool;
     this.supportedWorkers = _ -> router.acceptsCommits();
+    this.workersWithRoom = worker -> worker.hasRoomForPacedTask(pool.workflow);
     this.capacity = leadership.getContext().limits().queueCapacity();
     this.liveFlow = new Flow(WorkClass.LIVE_TASK, pool.flowGroup, () -> startLiveRun(live, false));
     this.backlog = createQueue(Table.RUNNABLE, WorkClass.BACKLOG_TASK, null);
@@ -164,7 +181,7 @@ final class WorkflowQueue {
     } else if (dueTime > leadership.getTime()) {
       backlog.addRun(createEntry(run, dueTime));
     } else if (isLive ? live.size() < capacity : deadline != Long.MAX_VALUE && canStartRun()) {
-      live.add(run.getRunId());
+      live.add(new LiveRun(run.getRunId(), !isLive));
       requestTurn();
     } else {
       backlog.addRun(createEntry(run, Math.min(dueTime, deadline)));
@@ -188,14 +205,14 @@ final class WorkflowQueue {
   boolean tryAddReleasedRun(RunHandle run) {
     return run.getDueTime(Table.RUNNABLE) <= leadership.getTime()
         && released.size() < capacity
-        && released.add(run.getRunId());
+        && released.add(new LiveRun(run.getRunId(), false));
   }
 
   private boolean canStartRun() {
     return live.isEmpty()
         && !backlog.hasDueRun(leadership.getTime())
         && pool.hasRoomForTask()
-        && pool.hasWorker(worker -> worker.canTakeTask(pool.workflow));
+        && pool.hasWorker(workersWithRoom.and(worker -> worker.canTakeTask(pool.workflow)));
   }
 
   private static DueRun createEntry(RunHandle run, long readyTime) {
@@ -271,13 +288,14 @@ final class WorkflowQueue {
     return live.size();
   }
 
-  private boolean startLiveRun(ArrayDeque<String> runIds, boolean isRedelivery) {
-    WorkerSession worker = runIds.isEmpty() ? null : findWorkerForLoad(supportedWorkers);
+  private boolean startLiveRun(ArrayDeque<LiveRun> runs, boolean isRedelivery) {
+    WorkerSession worker = runs.isEmpty() ? null : findWorkerForLoad(supportedWorkers);
     if (worker == null) {
       return false;
     }
-    String runId = runIds.removeFirst();
-    loadRun(new Candidate(runId, true, isRedelivery, null, () -> runIds.addFirst(runId)), worker);
+    LiveRun run = runs.removeFirst();
+    Runnable requeue = () -> runs.addFirst(run);
+    loadRun(new Candidate(run.runId(), true, run.isPaced(), isRedelivery, null, requeue), worker);
     return true;
   }
 
@@ -285,12 +303,17 @@ final class WorkflowQueue {
     long now = sweep == null ? leadership.getTime() : END_OF_TIME;
     Predicate<WorkerSession> filter = sweep == null ? supportedWorkers : sweep.filter;
     WorkerSession worker = queue.hasDueRun(now) ? findWorkerForLoad(filter) : null;
+    // A full window is no lack of credits, so it does not mark the pool as starved.
+    if (worker != null && !workersWithRoom.test(worker)) {
+      worker = pool.findWorker(filter.and(workersWithRoom));
+    }
     if (worker == null) {
       return false;
     }
     DueRun entry = Objects.requireNonNull(queue.pollDueRun(now));
     DueRun retry = sweep == null ? entry : entry.withReadyTime(0);
-    loadRun(new Candidate(entry.runId(), false, false, sweep, () -> queue.addRun(retry)), worker);
+    Runnable requeue = () -> queue.addRun(retry);
+    loadRun(new Candidate(entry.runId(), false, true, false, sweep, requeue), worker);
     return true;
   }
 
@@ -308,7 +331,7 @@ final class WorkflowQueue {
       return;
     }
     loadingCount++;
-    var reservation = new CreditReservation();
+    var reservation = new CreditReservation(candidate);
     leadership.loadRun(
         candidate.runId(),
         run -> {
@@ -325,7 +348,7 @@ final class WorkflowQueue {
       finishLoad(candidate, run, worker);
       return;
     }
-    var reservation = new CreditReservation();
+    var reservation = new CreditReservation(candidate);
     leadership.loadItems(
         prefetch,
         () -> {
@@ -342,6 +365,12 @@ final class WorkflowQueue {
     } else {
       Assignment assignment = assignments.assign(run, worker, null);
       assignment.isRedelivery = candidate.isRedelivery();
+      TaskWindow window = worker.getWindow(pool.workflow);
+      if (candidate.isPaced()) {
+        window.recordPacedTask(leadership.getContext().loop().getNanoTime());
+      } else {
+        window.recordLiveTask();
+      }
       trackSweptTask(candidate, assignment);
       leadership.getScheduler().chargeBytes(candidate.isLive() ? 0 : pool.getRecentTaskBytes());
     }
@@ -398,16 +427,16 @@ final class WorkflowQueue {
     }
     Predicate<WorkerSession> compatible = router.createCompatibilityFilter(run);
     WorkerSession worker =
-        router.findWorker(
+        findWorker(
+            candidate,
             run,
-            pool,
             sweepFilter == null
                 ? Objects.requireNonNullElse(router.createUntriedFilter(run, pool), compatible)
                 : compatible.and(sweepFilter));
     if (worker == null
         && sweepFilter == null
         && router.mayRetryOnSameBuild(run, run.getDueTime(index))) {
-      worker = router.findWorker(run, pool, compatible);
+      worker = findWorker(candidate, run, compatible);
     }
     if (worker != null || router.excludedRuns().tryExcludeRun(run.getRunId(), pool)) {
       return worker;
@@ -418,6 +447,14 @@ final class WorkflowQueue {
       deferRun(index, run);
     }
     return null;
+  }
+
+  /** A paced run that has been loaded exceeds a window only if no suitable worker has room. */
+  private @Nullable WorkerSession findWorker(
+      Candidate candidate, RunHandle run, Predicate<WorkerSession> filter) {
+    WorkerSession worker =
+        candidate.isPaced() ? router.findWorker(run, pool, filter.and(workersWithRoom)) : null;
+    return worker != null ? worker : router.findWorker(run, pool, filter);
   }
 
   private void deferRun(Table index, RunHandle run) {

@@ -41,6 +41,10 @@ public final class Scheduler {
       this.weight = weight;
       this.tokenCount = tokenCount;
     }
+
+    public int getWeight() {
+      return weight;
+    }
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.MapLineages;
 import dev.mailrun.protocol.NodeProbe;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -476,6 +477,11 @@ final class ClientSession implements ConnectionHandler, WorkerSession.Link, Quer
   @Override
   public void sendWaitingRunCount(String workflow, int runCount) {
     getOutput().header.putWaitingRunCounts(workflow, runCount);
+  }
+
+  @Override
+  public void sendQueueProbe(QueueProbe probe) {
+    getOutput().header.addQueueProbes(probe);
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.protocol.NodeState;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.protocol.WorkerHello;
@@ -192,6 +193,9 @@ class WorkerDiscoveryTest {
 
     @Override
     public void sendWaitingRunCount(String workflow, int runCount) {}
+
+    @Override
+    public void sendQueueProbe(QueueProbe probe) {}
 
     @Override
     public void sendAttachAddress(String clientAddress) {

@@ -5,6 +5,7 @@ import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.Limits;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Task;
 import dev.mailrun.protocol.TaskNotice;
@@ -26,6 +27,7 @@ public final class TestWorker implements WorkerSession.Link {
   private final List<Task> tasks = new ArrayList<>();
 
   public final List<TaskNotice> notices = new ArrayList<>();
+  public final List<QueueProbe> queueProbes = new ArrayList<>();
   public final List<Integer> waitingRunCounts = new ArrayList<>();
 
   public TestWorker(LeaderHarness harness, String buildId, int credits) {
@@ -121,6 +123,11 @@ public final class TestWorker implements WorkerSession.Link {
   @Override
   public void sendWaitingRunCount(String workflow, int runCount) {
     waitingRunCounts.add(runCount);
+  }
+
+  @Override
+  public void sendQueueProbe(QueueProbe probe) {
+    queueProbes.add(probe);
   }
 
   @Override

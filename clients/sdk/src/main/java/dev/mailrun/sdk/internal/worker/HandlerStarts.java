@@ -73,6 +73,18 @@ final class HandlerStarts implements Executor {
     }
   }
 
+  /**
+   * Runs {@code callback}, on any thread, after the handlers that now wait for one have started.
+   */
+  void runAfterPendingStarts(Runnable callback) {
+    removeDequeuedStarts();
+    if (pendingStarts.isEmpty()) {
+      callback.run();
+    } else {
+      executor.execute(callback);
+    }
+  }
+
   int countAcceptableTasks() {
     removeDequeuedStarts();
     return Math.clamp(maxPendingCount - pendingStarts.size(), 0, Integer.MAX_VALUE);

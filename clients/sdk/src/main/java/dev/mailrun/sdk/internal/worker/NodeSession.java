@@ -9,6 +9,7 @@ import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -294,6 +295,14 @@ final class NodeSession implements NodeConnection.Listener {
 
   void reportReclaimed(TaskToken leadership) {
     connection.editNextFrame().addReclaimReportsBuilder().setToken(leadership);
+  }
+
+  /** Returns {@code probe}, which arrived at {@code arrivalNanos}, to the node. */
+  void answerQueueProbe(QueueProbe probe, long arrivalNanos) {
+    if (connection.isReady()) {
+      long delayMicros = NANOSECONDS.toMicros(loop.getNanoTime() - arrivalNanos);
+      connection.editNextFrame().addQueueProbes(probe.toBuilder().setDelayMicros(delayMicros));
+    }
   }
 
   void reportUnreachableNode(String address) {

@@ -11,6 +11,7 @@ import dev.mailrun.protocol.FailureLog;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.NodeFrame;
 import dev.mailrun.protocol.PrintableText;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
@@ -256,15 +257,16 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
   }
 
   void onNodeFrame(NodeSession session, NodeFrame frame) {
+    long arrivalNanos = loop.getNanoTime();
     if (frame.getResponsesCount() == 0 && deferredFrameCount == 0) {
-      handleFrame(session, frame);
+      handleFrame(session, frame, arrivalNanos);
     } else {
       // A response may cache the handler that a task resumes, or bring the token of a notice.
       deferredFrameCount++;
       loop.execute(
           () -> {
             deferredFrameCount--;
-            handleFrame(session, frame);
+            handleFrame(session, frame, arrivalNanos);
           });
     }
   }
@@ -273,7 +275,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     listTasksByToken(session).values().forEach(this::beginReclaim);
   }
 
-  private void handleFrame(NodeSession session, NodeFrame frame) {
+  private void handleFrame(NodeSession session, NodeFrame frame, long arrivalNanos) {
     if (!session.isResponsive()) {
       return;
     }
@@ -287,6 +289,13 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     }
     reclaimer.sendReports();
     startHandlers();
+    for (QueueProbe probe : frame.getQueueProbesList()) {
+      HostedWorkflow workflow = workflowsByName.get(probe.getWorkflow());
+      if (workflow != null) {
+        workflow.handlerExecutor.runAfterPendingStarts(
+            () -> loop.execute(() -> session.answerQueueProbe(probe, arrivalNanos)));
+      }
+    }
     if (stopping
         || session.isRetiring()
         || frame.getWaitingRunCountsCount() > 0

@@ -125,6 +125,7 @@ public final class WorkerCore {
             .setBuildId(settings.buildId())
             .putAllDeclaredChanges(settings.declaredChanges())
             .setProtocolVersion(Limits.WORKER_PROTOCOL_VERSION)
+            .setAnswersQueueProbes(true)
             .addAllWorkflows(workflows.stream().map(WorkflowDefinition::name).toList())
             .build();
     List<HostedWorkflow> hosted =

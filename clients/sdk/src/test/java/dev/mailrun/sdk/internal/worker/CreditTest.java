@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import dev.mailrun.protocol.ClientFrame;
 import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.NodeFrame;
+import dev.mailrun.protocol.QueueProbe;
 import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.Task;
@@ -480,6 +481,30 @@ class CreditTest {
   }
 
   @Test
+  void probeIsAnsweredOnceTheTasksBeforeItHaveAThread() {
+    List<Runnable> jobs = new ArrayList<>();
+    Workflow<Integer, ?> handler = (context, input) -> 0;
+    startWorker(
+        new HandlerEnvironment(jobs::add, true, loop::getNanoTime, () -> 0, random),
+        List.of(WorkflowDefinition.of(WORKFLOW, Integer.class, handler)));
+    loop.advance(MILLISECONDS.toNanos(100));
+    FakeNode node = nodes.getFirst();
+    QueueProbe.Builder probe = QueueProbe.newBuilder().setWorkflow(WORKFLOW);
+
+    node.deliver(NodeFrame.newBuilder().addQueueProbes(probe.setTaskCount(1)));
+    deliverTasks(WORKFLOW, 3);
+    node.deliver(NodeFrame.newBuilder().addQueueProbes(probe.setTaskCount(4)));
+    loop.advance(MILLISECONDS.toNanos(200));
+    assertThat(node.queueProbes).extracting(QueueProbe::getTaskCount).containsExactly(1L);
+    assertThat(node.queueProbes.getFirst().getDelayMicros()).isZero();
+
+    jobs.getLast().run();
+    loop.advance(MILLISECONDS.toNanos(10));
+    assertThat(node.queueProbes).extracting(QueueProbe::getTaskCount).containsExactly(1L, 4L);
+    assertThat(node.queueProbes.getLast().getDelayMicros()).isBetween(150_000L, 200_000L);
+  }
+
+  @Test
   void taskThatAwaitsItsPacerGoesBackAfterACommit() {
     List<Runnable> executions = new ArrayList<>();
     Runnable runHandlers =
@@ -650,6 +675,7 @@ class CreditTest {
     int reportedTaskCount;
     int completedTaskCount;
     int idleReleaseCount;
+    final List<QueueProbe> queueProbes = new ArrayList<>();
     Map<String, Integer> workflowLimits = Map.of();
     long dispatchDelayNanos;
     boolean endsTasks;
@@ -682,6 +708,7 @@ class CreditTest {
         workflowLimits = ((ClientFrame) frame).getWorkflowLimits().getTaskCountsMap();
       }
       idleReleaseCount += ((ClientFrame) frame).getIdleReleasedTasksCount();
+      queueProbes.addAll(((ClientFrame) frame).getQueueProbesList());
       var answer = NodeFrame.newBuilder().setAcknowledgedNanos(loop.getNanoTime());
       if (endsTasks) {
         for (Request request : ((ClientFrame) frame).getRequestsList()) {
