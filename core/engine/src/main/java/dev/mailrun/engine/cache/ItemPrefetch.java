@@ -30,6 +30,7 @@ public final class ItemPrefetch {
   private Map<ItemKey, byte @Nullable []> values = Map.of();
   private long loadedBytes;
   private long costBytes;
+  private boolean isComplete;
 
   public ItemPrefetch(RunHandle handle, byte[] encodedRecord, Consumer<Run> operation) {
     this.handle = handle;
@@ -54,6 +55,16 @@ public final class ItemPrefetch {
   /** Returns an estimate of the bytes that {@link #readItems} loads. It is not a bound. */
   public long getExpectedBytes() {
     return expectedBytes;
+  }
+
+  /**
+   * Returns whether {@link #readItems} has ended early because items may await a checkpoint. If
+   * that is stored before the operation, the engine's thread reads them from the store.
+   */
+  public boolean hasMissedUnstoredItems() {
+    return !isComplete
+        && (handle.hasUnstoredChanges()
+            || handle.getStoredCheckpointCount() != storedCheckpointCount);
   }
 
   /** Returns the heap of the values that {@link #readItems} has read. */
@@ -83,6 +94,7 @@ public final class ItemPrefetch {
         reader.beginOperation();
         operation.accept(copy);
       }
+      isComplete = true;
     } catch (RecordingReader.ReservationRefusedException e) {
       values = Map.of();
     } catch (RuntimeException e) {

@@ -75,6 +75,7 @@ public final class RunHandle {
   /** The time of the run's row in ARCHIVED_RUNS, or 0 if it is not archived. */
   private long archiveTime;
 
+  private int drainedCheckpointCount;
   private int storedCheckpointCount;
   private boolean hasDeletedRun;
 
@@ -334,6 +335,7 @@ public final class RunHandle {
     }
     storedIndexEntries = null;
     indexEntries = null;
+    drainedCheckpointCount++;
   }
 
   /** Replaces the decoded run by its record. */
@@ -409,6 +411,10 @@ public final class RunHandle {
   void onWritesStored() {
     storedCheckpointCount++;
     unpin();
+  }
+
+  boolean hasUnstoredChanges() {
+    return storedIndexEntries != null || drainedCheckpointCount != storedCheckpointCount;
   }
 
   int getStoredCheckpointCount() {

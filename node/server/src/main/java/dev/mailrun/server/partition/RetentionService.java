@@ -79,18 +79,25 @@ final class RetentionService extends DueIndexService {
     if (prefetch == null) {
       leadership.submit(purge, result -> job.complete(run, !Results.isRetryable(result)));
     } else {
-      submitAfterReads(run, purge, prefetch, job);
+      submitAfterReads(run, purge, prefetch, extraTokenCount > 0, job);
     }
   }
 
   /**
    * Archiving reads every item of a run. If it did so after its proposal, all later commands of the
-   * partition and all reads of records on the node would wait for that.
+   * partition and all reads of records on the node would wait for that. So a long run whose items
+   * are not yet in the store waits for its checkpoint.
    */
-  private void submitAfterReads(RunHandle run, Command purge, ItemPrefetch prefetch, Job job) {
+  private void submitAfterReads(
+      RunHandle run, Command purge, ItemPrefetch prefetch, boolean isLongRun, Job job) {
     archivingLoader.loadItems(
         prefetch,
         reservation -> {
+          if (isLongRun && prefetch.hasMissedUnstoredItems()) {
+            reservation.releaseBytes();
+            job.complete(run, false);
+            return;
+          }
           run.setCompletedPrefetch(purge, prefetch);
           leadership.submit(
               purge,

@@ -100,6 +100,26 @@ class RetentionServiceTest {
     assertThat(harness.store.get(Table.ARCHIVED_RUNS, key)).isNotNull();
   }
 
+  /** A checkpoint between the proposal and the command would leave all reads to the loop. */
+  @Test
+  void longRunIsArchivedOnlyOnceItsEntriesCanBePrefetched() {
+    harness.submit(TestCommands.createStart("run-0"));
+    harness.advanceMillis(1_000);
+    harness.setCheckpointDelayMillis(1_000);
+    var commit = CommitTask.newBuilder();
+    for (int index = 0; index < 2_000; index++) {
+      commit.addEntriesBuilder().getStepBuilder().setName("step").getResultBuilder();
+    }
+    commit.getCompleteBuilder();
+
+    submitCommit("run-0", commit);
+    harness.advanceMillis(900);
+
+    assertThat(countPurgesOfRuns()).isZero();
+    harness.advanceMillis(5_000);
+    assertThat(harness.store.get(Table.ARCHIVED_RUNS, RunKeys.encodeRunKey("run-0"))).isNotNull();
+  }
+
   /** Each run needs one purge of the sweep, and four that seal up to 256 spilled entries each. */
   @Test
   void conversionOfLongRunsIsPacedByTheirEntries() {
