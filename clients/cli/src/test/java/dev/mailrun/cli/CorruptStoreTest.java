@@ -49,6 +49,42 @@ class CorruptStoreTest {
   }
 
   @Test
+  void replacesAnUnreadableStoreOnlyWhileAllOtherReplicasAreIntact(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 0)) {
+      TestHttp http = cluster.getHttp(1);
+      ChildProcess node = cluster.getNode(0);
+      http.startWaits("run", "{'name': 'a'}");
+      assertThat(http.send("run", "a", "first", "{}").status()).isIn(200, 202);
+      Path dataDirectory = stopFirstNode(cluster);
+      // A directory can be opened, and every read of it fails.
+      Files.delete(dataDirectory.resolve("store/CURRENT"));
+      Files.createDirectory(dataDirectory.resolve("store/CURRENT"));
+      cluster.getNode(2).kill();
+
+      for (int startCount = 0; startCount < 2; startCount++) {
+        node.restart();
+        assertThat(node.onExit().get()).isNotZero();
+      }
+      assertThat(listFiles(dataDirectory, "store.corrupt-")).isEmpty();
+
+      cluster.getNode(2).restart();
+      cluster.waitUntilReady(2);
+      TestCluster.waitUntil(
+          "the store is moved",
+          () -> {
+            if (!node.isAlive()) {
+              node.restart();
+            }
+            return !listFiles(dataDirectory, "store.corrupt-").isEmpty();
+          });
+      assertThat(cluster.runCommand("cluster", "status", "--wait=180s").exitCode()).isZero();
+      cluster.getNode(2).kill();
+      assertThat(http.send("run", "a", "first", "{}").summary()).isEqualTo("200 duplicate");
+    }
+  }
+
+  @Test
   void haltsOnACorruptBlockAndKeepsTheFilesAtTheNextStart(@TempDir Path directory)
       throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, 0)) {

@@ -47,7 +47,13 @@ public interface ReplicaManager {
   /** Returns whether every local group has at least two other voters, all of which are fit. */
   boolean canGroupsSpareNode();
 
-  /** Returns whether any replica is replaying, installing a snapshot or far behind its leader. */
+  /** Returns whether a voter of this node has lately refused a snapshot for lack of disk space. */
+  boolean lacksSpaceForRefill();
+
+  /**
+   * Returns whether any replica is replaying, installing a snapshot, {@linkplain
+   * #lacksSpaceForRefill waiting for the space} of one, or far behind its leader.
+   */
   boolean isCatchingUp();
 
   /** Returns whether a replica that has state is far behind its leader. */

@@ -3,6 +3,7 @@ package dev.mailrun.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mailrun.protocol.Fitness;
 import dev.mailrun.protocol.Slots;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -89,6 +90,56 @@ class RefillTest {
   }
 
   @Test
+  void busySlotsAreCopiedLastIfTheLogCannotOutlastTheWholeSnapshot() {
+    ReplicationSettings tiny = cluster.settings;
+    // The buffer for changes is a sixteenth of the log, as with the default settings.
+    var apply =
+        new ReplicationSettings.Apply(
+            tiny.apply().maxBacklogBytes(),
+            tiny.apply().announceBytes(),
+            tiny.apply().checkpointInterval(),
+            tiny.log().maxRetainedBytes() / 256);
+    cluster.settings =
+        new ReplicationSettings(
+            tiny.tickInterval(),
+            tiny.raft(),
+            tiny.log(),
+            apply,
+            tiny.snapshots(),
+            tiny.diskVerification());
+    List<Integer> busySlots = List.of(0, Slots.COUNT / 2);
+    for (int round = 0; round < 6; round++) {
+      cluster.write(10_000);
+    }
+    busySlots.forEach(slot -> cluster.writeToSlot(slot, 4_000));
+    restartWithSnapshotRate(32 << 10);
+    limitSpaceOfPeers();
+    emptyNode();
+    for (int round = 0; round < 100 && !isRefilled(); round++) {
+      assertThat(cluster.tryWrite(200, 10_000, () -> busySlots.forEach(cluster::propose))).isTrue();
+    }
+
+    verifyRefillByOneSnapshot();
+  }
+
+  @Test
+  void voterWithoutSpaceForItsSnapshotIsNotFit() {
+    restartWithSnapshotRate(32 << 10);
+    cluster.write(6_000);
+    emptyNode();
+    cluster.runFor(50);
+    emptied.limitFreeBytes(MIN_FREE_BYTES / 2);
+    cluster.runFor(20_000);
+
+    assertThat(emptied.host.getFitness()).isEqualTo(Fitness.FITNESS_CATCHING_UP);
+    assertThat(emptied.host.lacksSpaceForRefill()).isTrue();
+    assertThat(leader.host.canGroupsSpareNode()).isFalse();
+    emptied.limitFreeBytes(2 * MIN_FREE_BYTES);
+    cluster.waitUntil(leader.host::canGroupsSpareNode);
+    assertThat(isRefilled()).isTrue();
+  }
+
+  @Test
   void nextTransferUsesTheLogIfTheChangesExceedTheirMemory() {
     restartWithSnapshotRate(32 << 10);
     cluster.write(6_000);
@@ -165,14 +216,18 @@ class RefillTest {
   private void verifyRefillWithLittleSpace() {
     restartWithSnapshotRate(32 << 10);
     cluster.write(3_000);
-    List.of(leader, cluster.getNode(2))
-        .forEach(node -> node.disk.setCapacityBytes(cluster.settings.log().spareDiskBytes()));
+    limitSpaceOfPeers();
     emptyNode();
     for (int round = 0; round < 100 && !isRefilled(); round++) {
       cluster.write(200);
     }
 
     assertThat(isRefilled()).isTrue();
+  }
+
+  private void limitSpaceOfPeers() {
+    List.of(leader, cluster.getNode(2))
+        .forEach(node -> node.disk.setCapacityBytes(cluster.settings.log().spareDiskBytes()));
   }
 
   private void restartWithSnapshotRate(long bytesPerSecond) {

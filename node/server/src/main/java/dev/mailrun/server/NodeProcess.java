@@ -2,6 +2,11 @@ package dev.mailrun.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.cluster.formation.RedundancyProbe;
+import dev.mailrun.cluster.member.ClusterMember;
+import dev.mailrun.cluster.peer.SeedClient;
+import dev.mailrun.protocol.ClusterMap;
+import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.server.backup.BackupEnvironment;
 import dev.mailrun.server.backup.BackupSettings;
 import dev.mailrun.server.environment.NodeEnvironment;
@@ -14,9 +19,11 @@ import dev.mailrun.storage.StoreSettings;
 import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.directory.DataDirectory;
 import dev.mailrun.storage.directory.StateDirectory;
+import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.storage.disk.FileSystemDisk;
 import dev.mailrun.storage.recordlog.RecordLogStore;
 import dev.mailrun.transport.netty.NettyEventLoop;
+import dev.mailrun.transport.netty.NettyNetwork;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -26,12 +33,14 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,6 +113,7 @@ public final class NodeProcess implements AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final StoreDirectory storeDirectory;
+  private final DamageRecovery damageRecovery;
   private final NodeLoops loops;
   private final NettyEventLoop loop;
   private final Node node;
@@ -112,7 +122,24 @@ public final class NodeProcess implements AutoCloseable {
     ThreadPriorities.setNiceValues(COMPILER_NICE_VALUES);
     storeDirectory = new StoreDirectory(settings.dataDirectory());
     var descriptors = FileDescriptorLimits.readFromProcess();
-    NodeEnvironment.Storage storage = openStorage(settings, descriptors.getMaxStoreFiles());
+    damageRecovery =
+        new DamageRecovery(
+            settings.dataDirectory(),
+            Stream.of(settings.stateDirectory(), settings.witnessDirectory())
+                .filter(Objects::nonNull)
+                .toList());
+    FailedReadException storeFailure =
+        damageRecovery.recoverUnreadableFile(() -> probeRedundancy(config, settings));
+    NodeEnvironment.Storage storage;
+    try {
+      storage = openStorage(settings, descriptors.getMaxStoreFiles());
+    } catch (FailedReadException e) {
+      damageRecovery.recordFailure(e);
+      throw e;
+    }
+    if (storeFailure != null) {
+      storage.store().reportFailedRead(storeFailure);
+    }
     loops = new NodeLoops(settings.coreCount(), descriptors.getMaxConnectionsPerPort(), this::halt);
     loop = loops.getNodeLoop();
     if (descriptors.getMaxConnectionsPerPort() < settings.http().maxConnections()) {
@@ -134,7 +161,7 @@ public final class NodeProcess implements AutoCloseable {
       node = started.join();
     } catch (CompletionException e) {
       loops.close();
-      storeDirectory.recordFailure(e);
+      damageRecovery.recordFailure(e);
       throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e.getCause());
     }
     ThreadPriorities.setNiceValues(BACKGROUND_NICE_VALUES);
@@ -143,6 +170,20 @@ public final class NodeProcess implements AutoCloseable {
   /** Returns once the node has recovered and listens on all its ports. */
   public static NodeProcess start(NodeConfig config, Settings settings) throws IOException {
     return new NodeProcess(config, settings);
+  }
+
+  private static boolean probeRedundancy(NodeConfig config, Settings settings) {
+    ClusterMap storedMap =
+        RedundancyProbe.readStoredMap(new FileSystemDisk(settings.dataDirectory()));
+    var isRedundant = new CompletableFuture<Boolean>();
+    try (var probeLoop = new NettyEventLoop("mailrun-probe", isRedundant::completeExceptionally)) {
+      var network = new NettyNetwork(probeLoop, settings.security().outboundTls(), null);
+      var probe =
+          new RedundancyProbe(
+              new SeedClient(probeLoop, network), config.member(), isRedundant::complete);
+      probeLoop.execute(() -> probe.start(storedMap));
+      return isRedundant.join();
+    }
   }
 
   private NodeEnvironment.Storage openStorage(Settings settings, int maxStoreFiles)
@@ -224,6 +265,17 @@ public final class NodeProcess implements AutoCloseable {
           }
           onStarted.accept(newNode);
         });
+    ClusterMember member = newNode.getClusterMember();
+    new CorruptStoreCleaner(
+            loop,
+            storage.copier(),
+            storeDirectory,
+            () -> {
+              ReplicaManager replicas = member.findReplicas();
+              return replicas != null && replicas.lacksSpaceForRefill();
+            },
+            member::probeRedundancy)
+        .scheduleCheck();
     if (backupStore != null) {
       newNode.getBackups().enable(settings.backup(), backupStore, backupExecutor);
     }
@@ -274,9 +326,9 @@ public final class NodeProcess implements AutoCloseable {
   private void halt(Throwable failure) {
     try {
       LOG.error("The node stops after a fatal error", failure);
-      storeDirectory.recordFailure(failure);
+      damageRecovery.recordFailure(failure);
     } catch (IOException e) {
-      LOG.error("Cannot mark the store as corrupt", e);
+      LOG.error("Cannot record the damage for the next start", e);
     } finally {
       Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
     }

@@ -4,89 +4,49 @@ import dev.mailrun.migration.store.StoreMigration;
 import dev.mailrun.storage.StoreSettings;
 import dev.mailrun.storage.archive.ArchiveStore;
 import dev.mailrun.storage.disk.CorruptionException;
-import dev.mailrun.storage.disk.FailedRead;
-import dev.mailrun.storage.disk.FailedReadException;
 import dev.mailrun.storage.recordlog.RecordLogStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Opens a node's store, and replaces a corrupt one by an empty one that the node refills from its
  * peers. The corrupt files are kept, because they may be the only copy.
- *
- * <p>An outage of shared storage fails reads on all nodes, for any length of time. So a store with
- * a failed read is replaced only after {@link ScrubService} has found that the groups can spare it.
  */
 public final class StoreDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
+  private static final String CORRUPT_PREFIX = "store.corrupt-";
 
-  /**
-   * The read that has stopped the node.
-   *
-   * @param isRedundant whether all other replicas were fit at the stop
-   */
-  private record RecordedRead(FailedRead read, boolean isRedundant) {}
-
+  private final Path dataDirectory;
   private final Path directory;
 
   /** It is inside the store's directory, so that one rename removes both. */
   private final Path corruptionMarker;
 
-  /** Names a read that has failed, in four lines: the components of a {@link RecordedRead}. */
-  private final Path failedReadMarker;
-
   StoreDirectory(Path dataDirectory) {
-    this.directory = dataDirectory.toAbsolutePath().resolve("store");
-    this.failedReadMarker = directory.resolve("UNREADABLE");
+    this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
+    this.directory = this.dataDirectory.resolve("store");
     this.corruptionMarker = directory.resolve("CORRUPT");
   }
 
   ArchiveStore openStore(StoreSettings settings) throws IOException {
-    RecordedRead unreadable = findUnreadablePart();
-    if (!Files.exists(corruptionMarker) && (unreadable == null || !unreadable.isRedundant())) {
+    if (!Files.exists(corruptionMarker)) {
       try {
-        ArchiveStore store = openFiles(directory, settings);
-        if (unreadable != null) {
-          String message = "cannot read " + unreadable.read().file();
-          store.reportFailedRead(
-              new FailedReadException(message, new IOException(message), unreadable.read()));
-        }
-        return store;
+        return openFiles(directory, settings);
       } catch (CorruptionException e) {
         LOG.error("Cannot open the store", e);
       }
     }
-    Path target = directory.resolveSibling("store.corrupt-" + System.currentTimeMillis());
+    Path target = directory.resolveSibling(CORRUPT_PREFIX + System.currentTimeMillis());
     Files.move(directory, target);
-    LOG.error("Moved the corrupt store to {}; delete it once this node has caught up", target);
+    LOG.error(
+        "Moved the corrupt store to {}; delete it once the other replicas are healthy", target);
     return openFiles(directory, settings);
-  }
-
-  /** Repeats the read that stopped the node, and returns null unless it fails again. */
-  private @Nullable RecordedRead findUnreadablePart() throws IOException {
-    if (!Files.exists(failedReadMarker)) {
-      return null;
-    }
-    List<String> lines = Files.readAllLines(failedReadMarker);
-    // A power loss or a full disk may have left the marker empty.
-    if (lines.size() == 4) {
-      var read =
-          new FailedRead(
-              directory.resolve(lines.get(0)),
-              Long.parseLong(lines.get(1)),
-              Long.parseLong(lines.get(2)));
-      if (read.failsAgain()) {
-        LOG.error("The file {} of the store is still unreadable", lines.get(0));
-        return new RecordedRead(read, Boolean.parseBoolean(lines.get(3)));
-      }
-    }
-    Files.delete(failedReadMarker);
-    return null;
   }
 
   /** Opens the store in {@code directory}, after creating it or converting an earlier release's. */
@@ -95,34 +55,32 @@ public final class StoreDirectory {
     return ArchiveStore.open(RecordLogStore.openOnRocksDb(directory, settings), directory);
   }
 
-  /** Tells the next start about the damaged data or the failed read that caused {@code failure}. */
-  void recordFailure(Throwable failure) throws IOException {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof CorruptionException damage) {
-        FailedRead read = damage.getFailedRead();
-        if (read == null) {
-          Files.writeString(corruptionMarker, cause + "\n");
-        } else {
-          // Only ScrubService stops the node with such an exception.
-          recordFailedRead(read, /* isRedundant= */ true);
-        }
-        return;
-      } else if (cause instanceof FailedReadException readFailure) {
-        recordFailedRead(readFailure.getFailedRead(), /* isRedundant= */ false);
-        return;
-      }
+  /** Returns whether the normalized, absolute path {@code file} belongs to the store. */
+  boolean containsFile(Path file) {
+    return file.startsWith(directory);
+  }
+
+  /** Makes the next {@link #openStore} replace the store. */
+  void markAsCorrupt(String cause) throws IOException {
+    Files.writeString(corruptionMarker, cause + "\n");
+  }
+
+  /** Returns the stores that {@link #openStore} has moved aside, oldest first. */
+  List<Path> listCorruptStores() throws IOException {
+    try (Stream<Path> files = Files.list(dataDirectory)) {
+      return files
+          .filter(f -> f.getFileName().toString().startsWith(CORRUPT_PREFIX))
+          .sorted()
+          .toList();
     }
   }
 
-  private void recordFailedRead(FailedRead read, boolean isRedundant) throws IOException {
-    if (read.file().startsWith(directory)) {
-      Files.write(
-          failedReadMarker,
-          List.of(
-              directory.relativize(read.file()).toString(),
-              Long.toString(read.offset()),
-              Long.toString(read.sizeBytes()),
-              Boolean.toString(isRedundant)));
+  /** Deletes an element of {@link #listCorruptStores}. */
+  static void deleteCorruptStore(Path store) throws IOException {
+    try (Stream<Path> files = Files.walk(store)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
     }
   }
 }

@@ -7,11 +7,13 @@ import dev.mailrun.cluster.wire.Admission;
 import dev.mailrun.cluster.wire.Applicant;
 import dev.mailrun.cluster.wire.Founding;
 import dev.mailrun.cluster.wire.Hello;
+import dev.mailrun.cluster.wire.IntactReplica;
 import dev.mailrun.cluster.wire.SeedRequest;
 import dev.mailrun.cluster.wire.SeedResponse;
 import dev.mailrun.protocol.NodeInfo;
 import dev.mailrun.transport.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ public final class SeedService implements PeerListener.SeedHandler {
   private final Joiner joiner;
   private final MembershipStore store;
   private final Supplier<@Nullable Topology> topologySource;
+  private final Supplier<List<IntactReplica>> replicaSource;
   private final Consumer<Applicant> onNewNode;
 
   /** Ordered by the time of the last application. */
@@ -42,11 +45,13 @@ public final class SeedService implements PeerListener.SeedHandler {
       Joiner joiner,
       MembershipStore store,
       Supplier<@Nullable Topology> topologySource,
+      Supplier<List<IntactReplica>> replicaSource,
       Consumer<Applicant> onNewNode) {
     this.loop = loop;
     this.joiner = joiner;
     this.store = store;
     this.topologySource = topologySource;
+    this.replicaSource = replicaSource;
     this.onNewNode = onNewNode;
   }
 
@@ -58,6 +63,7 @@ public final class SeedService implements PeerListener.SeedHandler {
       case LIST_APPLICANTS -> onResponse.accept(listApplicants());
       case FOUND -> acceptFounding(request.getFound(), () -> onResponse.accept(createResponse()));
       case IDENTIFY -> onResponse.accept(SeedResponse.getDefaultInstance());
+      case LIST_REPLICAS -> onResponse.accept(listReplicas());
       case KIND_NOT_SET -> onResponse.accept(createRefusal("the request type is not supported"));
     }
   }
@@ -112,6 +118,17 @@ public final class SeedService implements PeerListener.SeedHandler {
             .addApplicants(joiner.getApplicant());
     applicationsByAddress.values().forEach(entry -> response.addApplicants(entry.applicant()));
     return response.build();
+  }
+
+  private SeedResponse listReplicas() {
+    Topology topology = topologySource.get();
+    return topology == null
+        ? createResponse()
+        : createResponse().toBuilder()
+            .setNodeId(store.getNodeId())
+            .setMap(topology.getMap())
+            .addAllIntactReplicas(replicaSource.get())
+            .build();
   }
 
   private void acceptFounding(Founding founding, Runnable onDone) {

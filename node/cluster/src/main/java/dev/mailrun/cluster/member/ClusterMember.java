@@ -13,6 +13,7 @@ import dev.mailrun.cluster.formation.Founder;
 import dev.mailrun.cluster.formation.Joiner;
 import dev.mailrun.cluster.formation.MembershipStore;
 import dev.mailrun.cluster.formation.PeerProbe;
+import dev.mailrun.cluster.formation.RedundancyProbe;
 import dev.mailrun.cluster.formation.SeedService;
 import dev.mailrun.cluster.map.Topology;
 import dev.mailrun.cluster.peer.ConnectionMessenger;
@@ -26,6 +27,7 @@ import dev.mailrun.cluster.wire.AdminError;
 import dev.mailrun.cluster.wire.AdminRequest;
 import dev.mailrun.cluster.wire.AdminResponse;
 import dev.mailrun.cluster.wire.Applicant;
+import dev.mailrun.cluster.wire.IntactReplica;
 import dev.mailrun.protocol.ClusterMap;
 import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.DiskState;
@@ -136,7 +138,13 @@ public final class ClusterMember {
     checkAddress();
     scheduleTouch();
     var seedService =
-        new SeedService(environment.loop(), joiner, store, () -> topology, this::requestJoin);
+        new SeedService(
+            environment.loop(),
+            joiner,
+            store,
+            () -> topology,
+            this::listIntactReplicas,
+            this::requestJoin);
     var peerListener = new PeerListener(environment.loop(), messenger, seedClient, seedService);
     listener =
         environment.network().listen(settings.peerListenAddress(), peerListener::createHandler);
@@ -271,6 +279,27 @@ public final class ClusterMember {
   /** Returns the local replicas, including that of the controller group. */
   public List<ReplicaStatus> listReplicas() {
     return joined == null ? List.of() : joined.listReplicas();
+  }
+
+  private List<IntactReplica> listIntactReplicas() {
+    ReplicaManager replicas = findReplicas();
+    if (replicas == null || !isReady()) {
+      return List.of();
+    }
+    return listReplicas().stream()
+        .filter(r -> !r.suspect() && r.leaderNodeId() != 0 && !replicas.isLagging(r.groupId()))
+        .map(
+            r ->
+                IntactReplica.newBuilder()
+                    .setGroupId(r.groupId())
+                    .addAllVoterIds(r.voters())
+                    .build())
+        .toList();
+  }
+
+  /** Calls {@code onResult} with the verdict of a {@link RedundancyProbe} for this node. */
+  public void probeRedundancy(Consumer<Boolean> onResult) {
+    new RedundancyProbe(seedClient, settings, onResult).start(store.getMap());
   }
 
   /** Returns null until the node has joined a cluster. */

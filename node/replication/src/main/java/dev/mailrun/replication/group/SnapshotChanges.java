@@ -10,8 +10,11 @@ import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.storage.StoreKeys;
 import dev.mailrun.storage.archive.ArchiveStore;
 import java.util.ArrayDeque;
-import java.util.Map;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * ascending ranges, each from a new view of the store. A checkpoint's changes to a slot are queued
  * if the slot has been copied, held while it is being copied, and otherwise dropped, since a later
  * view contains them. Each slot thus gets its rows, and then exactly the later checkpoints.
+ *
+ * <p>A single slot whose changes exceed their memory or a chunk is deferred. The deferred slots are
+ * copied last, from a view of the final state, so the log must outlast only their copy.
  *
  * <p>The archive of all slots is copied from the first view, so its changes are always queued.
  *
@@ -37,7 +43,7 @@ final class SnapshotChanges {
   /** Ranges with few changes grow up to this multiple of that, which bounds the age of a view. */
   private static final int MAX_RANGE_GROWTH = 8;
 
-  /** A range that holds more than this many full checkpoints is copied again in smaller ones. */
+  /** A range that holds more than this many full checkpoints is divided, or else deferred. */
   private static final int MAX_HELD_CHECKPOINTS = 4;
 
   private static final int RANGE_SHRINK_DIVISOR = 4;
@@ -57,7 +63,11 @@ final class SnapshotChanges {
   private int rangeEndSlot;
   private int rangeSlotCount;
   private @Nullable SlotRange abandonedSlots;
-  private boolean oversized;
+
+  /** They are below {@link #copiedEndSlot}. The receiver may have obsolete rows of them. */
+  private final SortedSet<Integer> deferredSlots = new TreeSet<>();
+
+  private boolean isCopyingDeferredSlots;
 
   SnapshotChanges(ReplicationSettings settings, AppliedState state, long sizeBytes) {
     this.checkpointBytes = settings.apply().checkpointBytes();
@@ -83,13 +93,17 @@ final class SnapshotChanges {
     return queuedBytes + heldBytes;
   }
 
-  /** Returns whether a slot's changes in one checkpoint exceed a chunk. */
-  boolean isOversized() {
-    return oversized;
+  /** Returns whether the view is the final one, after which no checkpoint may be added. */
+  boolean isCopyingDeferredSlots() {
+    return isCopyingDeferredSlots;
   }
 
   boolean areAllSlotsCopied() {
-    return copiedEndSlot == slots.endSlot();
+    return copiedEndSlot == slots.endSlot() && deferredSlots.isEmpty();
+  }
+
+  boolean hasQueuedChanges() {
+    return !queuedBatches.isEmpty();
   }
 
   boolean isComplete() {
@@ -102,13 +116,20 @@ final class SnapshotChanges {
   }
 
   /** Returns the slots to copy from a view that {@linkplain #isCurrent is current}. */
-  SlotRange beginRange() {
+  List<SlotRange> beginRange() {
+    if (copiedEndSlot == slots.endSlot()) {
+      isCopyingDeferredSlots = true;
+      return deferredSlots.stream().map(slot -> new SlotRange(slot, slot + 1)).toList();
+    }
     rangeEndSlot = Math.min(slots.endSlot(), copiedEndSlot + rangeSlotCount);
-    return new SlotRange(copiedEndSlot, rangeEndSlot);
+    return List.of(new SlotRange(copiedEndSlot, rangeEndSlot));
   }
 
   /** Notes that the range's last rows have been read. It has no effect on an abandoned range. */
   void finishRange() {
+    if (isCopyingDeferredSlots) {
+      deferredSlots.clear();
+    }
     if (abandonedSlots == null && heldBytes < checkpointBytes) {
       rangeSlotCount = Math.min(maxRangeSlotCount, 2 * rangeSlotCount);
     }
@@ -128,22 +149,29 @@ final class SnapshotChanges {
   /** Takes the checkpoint that leads from {@link #getState} to {@code newState}. */
   void addCheckpoint(AppliedState newState, WriteBatch checkpoint) {
     state = newState;
-    Map<Integer, WriteBatch> batchesBySlot = new TreeMap<>();
+    SortedMap<Integer, WriteBatch> batchesBySlot = new TreeMap<>();
     for (Mutation mutation : checkpoint.getMutations()) {
       int slot = StoreKeys.decodeSlot(mutation.key());
       if (ArchiveStore.isArchiveMutation(mutation)) {
         var batch = new WriteBatch();
         batch.add(mutation);
         queueBatch(batch);
-      } else if (mutation.table() != Table.REPLICAS && slot < rangeEndSlot) {
+      } else if (mutation.table() != Table.REPLICAS
+          && slot < rangeEndSlot
+          && !deferredSlots.contains(slot)) {
         batchesBySlot.computeIfAbsent(slot, _ -> new WriteBatch()).add(mutation);
       }
     }
     batchesBySlot.forEach(this::addBatch);
-    int slotCount = rangeEndSlot - copiedEndSlot;
-    if (heldBytes > MAX_HELD_CHECKPOINTS * checkpointBytes && slotCount > 1) {
+    boolean hasOversizedBatch =
+        batchesBySlot.tailMap(copiedEndSlot).values().stream()
+            .anyMatch(batch -> batch.getSizeBytes() > MAX_CHUNK_BYTES);
+    if (hasOversizedBatch || heldBytes > MAX_HELD_CHECKPOINTS * checkpointBytes) {
       abandonedSlots = new SlotRange(copiedEndSlot, rangeEndSlot);
-      rangeSlotCount = Math.ceilDiv(slotCount, RANGE_SHRINK_DIVISOR);
+      rangeSlotCount = Math.ceilDiv(abandonedSlots.size(), RANGE_SHRINK_DIVISOR);
+      if (abandonedSlots.size() == 1) {
+        deferredSlots.add(copiedEndSlot++);
+      }
       rangeEndSlot = copiedEndSlot;
       clearHeldBatches();
     }
@@ -163,12 +191,13 @@ final class SnapshotChanges {
   }
 
   private void addBatch(int slot, WriteBatch batch) {
-    oversized |= batch.getSizeBytes() > MAX_CHUNK_BYTES;
-    if (slot < copiedEndSlot) {
-      queueBatch(batch);
-    } else {
+    if (slot >= copiedEndSlot) {
       heldBatches.add(batch);
       heldBytes += batch.getSizeBytes();
+    } else if (batch.getSizeBytes() > MAX_CHUNK_BYTES) {
+      deferredSlots.add(slot);
+    } else {
+      queueBatch(batch);
     }
   }
 

@@ -28,6 +28,7 @@ final class SnapshotReader implements AutoCloseable {
 
   private final StateStore.Snapshot view;
   private @Nullable RowScan scan;
+  private @Nullable SlotRange scannedSlots;
   private boolean exhausted;
 
   SnapshotReader(StateStore store, int groupId) {
@@ -36,11 +37,18 @@ final class SnapshotReader implements AutoCloseable {
     record = value == null ? ReplicaRecord.getDefaultInstance() : Records.parseReplica(value);
   }
 
-  /** Every call must pass the same {@code slots}. */
-  EncodedRows readRows(SlotRange slots, int chunkBytes) {
-    if (scan == null) {
-      view.restrictTo(List.of(slots));
-      scan = view.scanRows(TABLES, slots);
+  /** Returns whether {@link #readRows} has begun to read {@code slots}. */
+  boolean hasBegun(SlotRange slots) {
+    return slots.equals(scannedSlots);
+  }
+
+  /** Reads from the first of {@code ranges}. Later calls may pass only a suffix of that list. */
+  EncodedRows readRows(List<SlotRange> ranges, int chunkBytes) {
+    if (scan == null || !hasBegun(ranges.getFirst())) {
+      view.restrictTo(ranges);
+      scannedSlots = ranges.getFirst();
+      scan = view.scanRows(TABLES, scannedSlots);
+      exhausted = false;
     }
     WriteBatch rows = new WriteBatch();
     while (!exhausted && rows.getSizeBytes() < chunkBytes) {

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>A transfer begins with the archive, and omits the files that an earlier one has delivered.
  *
  * <p>A transfer includes the {@link SnapshotChanges} that occur meanwhile, so the follower needs
- * the log only from its end. The log must outlast the whole transfer only in the one attempt after
- * the changes have exceeded their memory.
+ * the log only from its end, or from the copy of its deferred slots. The log must outlast the whole
+ * transfer only in the one attempt after a receiver has fallen behind the changes.
  */
 public final class SnapshotSender {
   /** Either side abandons a transfer after this many ticks without a message. */
@@ -121,7 +121,10 @@ public final class SnapshotSender {
     private @Nullable SnapshotChanges changes;
 
     private AppliedState offeredState = AppliedState.getDefaultInstance();
-    private SlotRange range = SlotRange.ALL;
+
+    /** What remains to be read from the current view. */
+    private List<SlotRange> ranges = List.of();
+
     private final ChunkWindow window = new ChunkWindow(context.settings, context.getNanoTime());
     private long nextSequence;
 
@@ -200,7 +203,7 @@ public final class SnapshotSender {
       long bufferedBytes = transfers.stream().mapToLong(Transfer::getBufferedBytes).sum();
       boolean isLargest =
           transfers.stream().allMatch(t -> t.getBufferedBytes() <= getBufferedBytes());
-      if (current.isOversized() || (bufferedBytes > getMaxBufferedBytes() && isLargest)) {
+      if (bufferedBytes > getMaxBufferedBytes() && isLargest) {
         LOG.warn(
             "The snapshot of group {} for node {} is {} bytes of changes behind; it restarts",
             target.group().id,
@@ -255,7 +258,7 @@ public final class SnapshotSender {
       offered.skipShares(reply.getCopiedShareIndexesList());
       if (changes == null) {
         stopListening();
-        range = Records.decodeSlots(offeredState.getSlots());
+        ranges = List.of(Records.decodeSlots(offeredState.getSlots()));
       } else {
         closeReader();
       }
@@ -274,9 +277,7 @@ public final class SnapshotSender {
       SlotRange abandonedSlots = current == null ? null : current.takeAbandonedSlots();
       if (abandonedSlots != null) {
         LOG.info(
-            "{} of group {} changed too fast; copying fewer slots at a time",
-            abandonedSlots,
-            target.group().id);
+            "{} of group {} changed too fast; copying it again", abandonedSlots, target.group().id);
         chunk.setAbandonedSlots(Records.encodeSlots(abandonedSlots));
         closeReader();
       }
@@ -286,7 +287,10 @@ public final class SnapshotSender {
             this::openReader,
             reader -> {
               if (tryUseReader(reader)) {
-                range = current.beginRange();
+                ranges = current.beginRange();
+                if (current.isCopyingDeferredSlots()) {
+                  stopListening();
+                }
                 readChunk(chunk);
               }
             });
@@ -333,13 +337,21 @@ public final class SnapshotSender {
     private void readChunk(SnapshotChunk.Builder chunk) {
       SnapshotReader reader = idleReader;
       idleReader = null;
-      SlotRange slots = range;
+      List<SlotRange> slots = ranges;
+      // The queue can hold earlier changes of a deferred slot, which must precede its deletion.
+      boolean readsRows = !(isCopyingDeferredSlots() && requireNonNull(changes).hasQueuedChanges());
+      if (reader != null
+          && readsRows
+          && isCopyingDeferredSlots()
+          && !reader.hasBegun(slots.getFirst())) {
+        chunk.setAbandonedSlots(Records.encodeSlots(slots.getFirst()));
+      }
       WriteBatch changedRows = takeChanges();
       context.tasks.run(
           getExecutor(),
           () -> {
             addChanges(chunk, changedRows);
-            if (reader != null) {
+            if (reader != null && readsRows) {
               chunk.setRows(reader.readRows(slots, context.settings.snapshots().chunkBytes()));
             }
           },
@@ -352,7 +364,9 @@ public final class SnapshotSender {
         closeReader();
         return;
       }
-      if (reader == null || reader.isExhausted()) {
+      if (reader != null && reader.isExhausted() && ranges.size() > 1) {
+        ranges = ranges.subList(1, ranges.size());
+      } else if (reader == null || reader.isExhausted()) {
         closeReader();
         finishRange(chunk);
       }
@@ -372,6 +386,10 @@ public final class SnapshotSender {
       if (changes.isComplete()) {
         chunk.setLast(true).setFinalState(changes.getState());
       }
+    }
+
+    private boolean isCopyingDeferredSlots() {
+      return changes != null && changes.isCopyingDeferredSlots();
     }
 
     private void stopListening() {
@@ -403,7 +421,8 @@ public final class SnapshotSender {
     private boolean isUrgent() {
       long logBytes =
           archive != null && changes != null ? 0 : context.wal.getEndPosition() - startPosition;
-      return getBufferedBytes() > URGENT_CHECKPOINTS * context.settings.apply().checkpointBytes()
+      return isCopyingDeferredSlots()
+          || getBufferedBytes() > URGENT_CHECKPOINTS * context.settings.apply().checkpointBytes()
           || logBytes > context.maxRefillBytes / URGENCY_DIVISOR;
     }
 

@@ -315,8 +315,16 @@ public final class ReplicaHost implements ReplicaManager {
   }
 
   @Override
+  public boolean lacksSpaceForRefill() {
+    return snapshotReceiver.lacksSpace();
+  }
+
+  @Override
   public boolean isCatchingUp() {
-    return context.replaying || snapshotReceiver.isInstalling() || isLagging();
+    return context.replaying
+        || snapshotReceiver.isInstalling()
+        || lacksSpaceForRefill()
+        || isLagging();
   }
 
   @Override

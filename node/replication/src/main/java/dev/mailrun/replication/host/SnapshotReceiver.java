@@ -82,6 +82,11 @@ final class SnapshotReceiver {
   private long installedCount;
   private long lastActiveNanos;
 
+  /**
+   * The ticks for which a voter's refusal for lack of space still counts. Leaders repeat offers.
+   */
+  private int spaceShortageTicks;
+
   SnapshotReceiver(HostContext context, GroupTable groups, GroupLifecycle lifecycle) {
     this.context = context;
     this.groups = groups;
@@ -96,6 +101,10 @@ final class SnapshotReceiver {
 
   boolean isInstalling() {
     return !installations.isEmpty();
+  }
+
+  boolean lacksSpace() {
+    return spaceShortageTicks > 0;
   }
 
   void onChunk(int senderId, GroupMessage message) {
@@ -147,6 +156,11 @@ final class SnapshotReceiver {
       return false;
     }
     if (!hasSpaceFor(computeReservedBytes() + offered.missingBytes)) {
+      // The reservations of running installations can exceed what they need.
+      if (!isInstalling()
+          && Membership.decode(state.getMembership()).voters().contains(context.nodeId)) {
+        spaceShortageTicks = SnapshotSender.TIMEOUT_TICKS;
+      }
       deleteUnusedCopies(Stream.of(offered));
       return false;
     }
@@ -266,6 +280,7 @@ final class SnapshotReceiver {
   }
 
   void tick() {
+    spaceShortageTicks = Math.max(0, spaceShortageTicks - 1);
     for (Installation installation : List.copyOf(installations.values())) {
       if (installation.writing) {
         // Keeps the sender from repeating the chunk or abandoning the transfer.

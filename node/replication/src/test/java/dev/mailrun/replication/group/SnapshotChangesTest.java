@@ -12,6 +12,7 @@ import dev.mailrun.replication.proto.AppliedState;
 import dev.mailrun.storage.StoreKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,7 @@ class SnapshotChangesTest {
   private static final SlotRange SLOTS = new SlotRange(0, 64);
 
   private int abandonedRangeCount;
+  private int deferredSlotCount;
 
   @Test
   void eachSlotGetsItsRowsAndThenExactlyTheLaterChanges() {
@@ -28,6 +30,27 @@ class SnapshotChangesTest {
     }
 
     assertThat(abandonedRangeCount).isPositive();
+    assertThat(deferredSlotCount).isPositive();
+  }
+
+  @Test
+  void copiedSlotIsDeferredIfOneCheckpointOfItExceedsAChunk() {
+    AppliedState state = AppliedState.newBuilder().setSlots(Records.encodeSlots(SLOTS)).build();
+    var changes = new SnapshotChanges(ReplicationSettings.TINY, state, 8 << 20);
+    changes.beginRange();
+    changes.finishRange();
+    var checkpoint = new WriteBatch();
+    checkpoint.put(Table.RUNS, Slots.encodeKeyPrefix(1), new byte[9 << 20]);
+
+    changes.addCheckpoint(state.toBuilder().setIndex(1).build(), checkpoint);
+
+    List<SlotRange> lastRanges = List.of();
+    while (!changes.isComplete()) {
+      assertThat(changes.getSizeBytes()).isZero();
+      lastRanges = changes.beginRange();
+      changes.finishRange();
+    }
+    assertThat(lastRanges).containsExactly(new SlotRange(1, 2));
   }
 
   private void transferSnapshot(SplittableRandom random) {
@@ -37,9 +60,17 @@ class SnapshotChangesTest {
     AppliedState state = AppliedState.newBuilder().setSlots(Records.encodeSlots(SLOTS)).build();
     var changes = new SnapshotChanges(ReplicationSettings.TINY, state, random.nextInt(8 << 20));
     while (!changes.areAllSlotsCopied()) {
-      SlotRange range = changes.beginRange();
-      System.arraycopy(sender, range.firstSlot(), receiver, range.firstSlot(), range.size());
-      for (int count = random.nextInt(20); count > 0; count--) {
+      List<SlotRange> ranges = changes.beginRange();
+      while (changes.isCopyingDeferredSlots() && changes.hasQueuedChanges()) {
+        applyChanges(changes.takeChanges(), receiver);
+      }
+      for (SlotRange range : ranges) {
+        System.arraycopy(sender, range.firstSlot(), receiver, range.firstSlot(), range.size());
+      }
+      deferredSlotCount += changes.isCopyingDeferredSlots() ? ranges.size() : 0;
+      for (int count = random.nextInt(20);
+          count > 0 && !changes.isCopyingDeferredSlots();
+          count--) {
         state = state.toBuilder().setIndex(state.getIndex() + 1).build();
         changes.addCheckpoint(state, incrementCounters(sender, random));
         applyChanges(random.nextBoolean() ? changes.takeChanges() : new WriteBatch(), receiver);

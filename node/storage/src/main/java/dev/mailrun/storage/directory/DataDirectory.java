@@ -150,6 +150,12 @@ public final class DataDirectory implements AutoCloseable {
     write(FORMAT_NAME, FORK_FORMAT);
   }
 
+  /** Makes the next open report COPY. It reads no file. The caller must hold the lock file. */
+  public static void deleteIdentity(Disk disk) {
+    disk.delete(getPath(FORMAT_NAME));
+    disk.syncDirectory(METADATA_DIRECTORY);
+  }
+
   /** Records, for the next start, the operator's statement that the files are the latest ones. */
   public void confirmIntact() {
     lockFile.sync();
@@ -216,6 +222,11 @@ public final class DataDirectory implements AutoCloseable {
    * @throws CorruptionException if the file fails its checksum
    */
   public @Nullable ByteString read(String name) {
+    return readFile(disk, name);
+  }
+
+  /** Like {@link #read}, for a directory that is not open. */
+  public static @Nullable ByteString readFile(Disk disk, String name) {
     String path = getPath(name);
     if (!disk.exists(path)) {
       return null;

@@ -103,8 +103,7 @@ public final class StateFile {
       }
     } catch (FailedReadException e) {
       LOG.error(
-          "The state file {} may be the only evidence of a restored disk, so the start ends. If it"
-              + " stays unreadable, delete it and move the data directory away",
+          "The state file {} may be the only evidence of a restored disk, so the start ends",
           path);
       throw e;
     } catch (UncheckedIOException e) {
