@@ -154,6 +154,6 @@ final class RemoteCluster implements Forwarder.Cluster {
 
   @Override
   public boolean isOverloaded(String runId) {
-    return client.isOverloaded(runId);
+    return client.isOverloaded(runId, Integer.MAX_VALUE);
   }
 }

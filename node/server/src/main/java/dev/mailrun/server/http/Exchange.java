@@ -3,6 +3,7 @@ package dev.mailrun.server.http;
 import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.Limits;
 import dev.mailrun.server.environment.Grant;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -70,6 +71,11 @@ public final class Exchange {
 
   int getMaxBodyBytes() {
     return maxBodyBytes;
+  }
+
+  /** Returns the Content-Length, or 0 if the request has none that is an int. */
+  int getDeclaredBodyBytes() {
+    return headers.getInt(HttpHeaderNames.CONTENT_LENGTH, 0);
   }
 
   /** Replaces the route's limit for this request. It has an effect only during the admission. */

@@ -63,8 +63,8 @@ public final class HttpApi {
     }
 
     @Override
-    public boolean isOverloaded(String runId) {
-      return client.isOverloaded(runId);
+    public boolean isOverloaded(String runId, int sizeBytes) {
+      return client.isOverloaded(runId, sizeBytes);
     }
 
     @Override

@@ -74,8 +74,8 @@ final class RunAccess {
         result -> callback.accept(Confinement.restrictResult(prefix, result)));
   }
 
-  boolean isOverloaded(String runId) {
-    return runs.isOverloaded(runId);
+  boolean isOverloaded(String runId, int sizeBytes) {
+    return runs.isOverloaded(runId, sizeBytes);
   }
 
   int getStateMachineVersion() {

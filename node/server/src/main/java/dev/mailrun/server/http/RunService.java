@@ -18,8 +18,10 @@ public interface RunService {
   /** Has the sends to each run or key accepted in their order, which the results also have. */
   void submitBatch(List<Command> sends, Consumer<List<CommandResult>> callback);
 
-  /** Returns whether {@link #submit} would now refuse a command for {@code runId} as OVERLOADED. */
-  boolean isOverloaded(String runId);
+  /**
+   * Returns whether {@link #submit} would now refuse a command of {@code sizeBytes} as OVERLOADED.
+   */
+  boolean isOverloaded(String runId, int sizeBytes);
 
   /** Returns the state machine version of the cluster, or 0 if its map is not yet known. */
   int getStateMachineVersion();

@@ -40,7 +40,7 @@ final class SendRoutes {
                 "startWorkflow",
                 EventHeaders.PARAMETER,
                 ReplyWaits.PARAMETER)
-            .withAdmission(exchange -> admitSend(exchange.getPathParameter("{runId}")))
+            .withAdmission(exchange -> admitSend(exchange, exchange.getPathParameter("{runId}")))
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES),
         Route.of(
                 HttpMethod.POST,
@@ -55,12 +55,13 @@ final class SendRoutes {
                 EventHeaders.PARAMETER,
                 ReplyWaits.PARAMETER)
             .withAdmission(
-                exchange -> admitSend(Keys.formatRecordId(exchange.getPathParameter("{key}"))))
+                exchange ->
+                    admitSend(exchange, Keys.formatRecordId(exchange.getPathParameter("{key}"))))
             .withMaxBodyBytes(Limits.MAX_PAYLOAD_BYTES));
   }
 
-  private void admitSend(String runId) {
-    if (runs.isOverloaded(runId)) {
+  private void admitSend(Exchange exchange, String runId) {
+    if (runs.isOverloaded(runId, exchange.getDeclaredBodyBytes())) {
       throw Problem.fromResult(
           ResultCode.RESULT_CODE_OVERLOADED, "The leader of the run's partition is overloaded");
     }

@@ -4,13 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.SizeClasses;
 import dev.mailrun.server.dispatch.Dispatcher;
 import dev.mailrun.server.environment.NodeLimits;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.PartitionContext;
 import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.TurnScheduler.Phase;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +25,23 @@ import org.jspecify.annotations.Nullable;
  * equal share. So no connection starves, whatever the order in which their frames are read. A
  * command that is in doubt may use all of the reserve, because its sender cannot take a refusal as
  * the answer. See journal/zone-return.md.
+ *
+ * <p>Each {@linkplain SizeClasses size class} also has some bytes that no other can take, so large
+ * commands cause no refusals of small ones.
  */
 public final class AdmissionControl {
   private static final long SHARED_BYTES = 24 << 20;
   private static final long RESERVED_BYTES = 8 << 20;
+  private static final long CLASS_RESERVED_BYTES = RESERVED_BYTES / SizeClasses.COUNT;
 
   /** A connection is active for one to two periods, which exceeds a client's longest backoff. */
   private static final long ACTIVITY_PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
   private final NodeLimits limits;
   private final CommandLimit commandLimit;
+  private final ProposalWindow proposalWindow;
+  private final long[] bytesBySizeClass = new long[SizeClasses.COUNT];
+  private LongSupplier getPropagationNanos = () -> 0;
   private int commandCount;
   private long commandBytes;
   private int readCount;
@@ -50,6 +60,7 @@ public final class AdmissionControl {
             dispatcher::countBlockedRuns,
             dispatcher::isHoldingTasks,
             loop.getNanoTime());
+    proposalWindow = new ProposalWindow(loop, () -> getPropagationNanos.getAsLong());
     periodStartNanos = loop.getNanoTime();
     context.turns().addStage(Phase.SEND, () -> recordTurn(loop.getNanoTime()));
     context
@@ -71,7 +82,13 @@ public final class AdmissionControl {
 
   /** Sets the source of the propagation delay that a commit can include. */
   public void setPropagationSource(LongSupplier getPropagationNanos) {
+    this.getPropagationNanos = getPropagationNanos;
     commandLimit.setPropagationSource(getPropagationNanos);
+  }
+
+  /** Returns the group through which the admitted commands of one request reach the log. */
+  ProposalWindow.CommandGroup createCommandGroup(Supplier<OptionalLong> getExpiryNanos) {
+    return proposalWindow.createGroup(getExpiryNanos);
   }
 
   private void recordTurn(long nowNanos) {
@@ -93,12 +110,16 @@ public final class AdmissionControl {
     }
     commandLimit.recordArrival(commandCount);
     int limit = commandLimit.getLimit();
-    if (!hasRoom(isInDoubt ? 0 : account.commandCount, commandCount, limit, limit)
-        || !hasRoom(
-            isInDoubt ? 0 : account.commandBytes, commandBytes, SHARED_BYTES, RESERVED_BYTES)) {
+    int sizeBytes = command.getSerializedSize();
+    boolean hasRoomForBytes =
+        hasRoom(isInDoubt ? 0 : account.commandBytes, commandBytes, SHARED_BYTES, RESERVED_BYTES)
+            || bytesBySizeClass[SizeClasses.classifySize(sizeBytes)] + sizeBytes
+                <= CLASS_RESERVED_BYTES;
+    if (!hasRoomForBytes
+        || !hasRoom(isInDoubt ? 0 : account.commandCount, commandCount, limit, limit)) {
       return NodeResults.OVERLOADED;
     }
-    countCommand(account, 1, command.getSerializedSize());
+    countCommand(account, 1, sizeBytes);
     return null;
   }
 
@@ -118,6 +139,7 @@ public final class AdmissionControl {
     account.commandBytes += bytesChange;
     commandCount += countChange;
     commandBytes += bytesChange;
+    bytesBySizeClass[SizeClasses.classifySize(Math.abs(bytesChange))] += bytesChange;
   }
 
   /** Returns true if the caller may proceed, and must later call {@link #releaseRead}. */

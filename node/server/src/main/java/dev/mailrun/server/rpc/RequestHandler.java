@@ -136,8 +136,11 @@ public final class RequestHandler {
     if (session.isExpired(request)) {
       return EXPIRED;
     }
+    ProposalWindow.CommandGroup group =
+        admission.createCommandGroup(() -> session.getExpiryNanos(request));
     if (request.getFollowingSendsCount() == 0) {
-      return submitCommand(session, request.getCommand(), request, new Responder(session, request));
+      return submitCommand(
+          session, request.getCommand(), request, group, new Responder(session, request));
     }
     if (SendGroup.isFullBatch(request)) {
       context.turns().recordAwaitedTurn();
@@ -147,7 +150,7 @@ public final class RequestHandler {
     SendGroup.submitSends(
         request,
         (command, callback) -> {
-          CommandResult refusal = submitCommand(session, command, request, callback);
+          CommandResult refusal = submitCommand(session, command, request, group, callback);
           if (refusal != null) {
             callback.accept(refusal);
           }
@@ -162,7 +165,11 @@ public final class RequestHandler {
   }
 
   private @Nullable CommandResult submitCommand(
-      ClientSession session, Command command, Request request, Consumer<CommandResult> callback) {
+      ClientSession session,
+      Command command,
+      Request request,
+      ProposalWindow.CommandGroup group,
+      Consumer<CommandResult> callback) {
     CommandResult refusal = checkCommand(session, command);
     if (refusal != null) {
       return refusal;
@@ -175,7 +182,7 @@ public final class RequestHandler {
 
     Command marked = setDoubt(setTokenName(session, command), request.getDoubtMs());
     marked = Confinement.restrictCommand(session.getPrefix(command), marked);
-    return submitToLeader(session, leadership, marked, request, callback);
+    return submitToLeader(session, leadership, marked, request, group, callback);
   }
 
   private static Command setDoubt(Command command, long doubtMillis) {
@@ -206,6 +213,7 @@ public final class RequestHandler {
       Leadership leadership,
       Command command,
       Request request,
+      ProposalWindow.CommandGroup group,
       Consumer<CommandResult> callback) {
     Command.KindCase kind = command.getKindCase();
     int sizeBytes = command.getSerializedSize();
@@ -261,7 +269,7 @@ public final class RequestHandler {
               () -> admission.releaseCommand(account, sizeBytes),
               onResult);
     } else {
-      leadership.submit(command, onResult);
+      group.submitCommand(command, leadership::submit, onResult);
     }
     return null;
   }

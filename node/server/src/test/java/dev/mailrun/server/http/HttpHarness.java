@@ -145,7 +145,7 @@ final class HttpHarness implements RunService, AutoCloseable {
   }
 
   @Override
-  public boolean isOverloaded(String runId) {
+  public boolean isOverloaded(String runId, int sizeBytes) {
     return runId.equals(OVERLOADED_RUN_ID);
   }
 

@@ -85,5 +85,6 @@ class AdmissionControlTest {
 
     assertThat(fillAccount(account, large.build())).isEqualTo(24);
     assertThat(fillAccount(new AdmissionAccount(), large.build())).isEqualTo(4);
+    assertThat(admission.admitCommand(account, send, false)).isNull();
   }
 }

@@ -27,6 +27,11 @@ interface Call {
    */
   Request.Builder createRequest(long nowNanos, boolean isProbe);
 
+  /** Returns the size of the call's first command, or 0 if it has none. */
+  default int getCommandBytes() {
+    return 0;
+  }
+
   /** Returns whether a node must refuse an attempt that arrives after the call's deadline. */
   default boolean expiresAtDeadline() {
     return false;
@@ -67,6 +72,11 @@ interface Call {
     @Override
     public Request.Builder createRequest(long nowNanos, boolean isProbe) {
       return Request.newBuilder().setCommand(command);
+    }
+
+    @Override
+    public int getCommandBytes() {
+      return command.getSerializedSize();
     }
 
     /** A delayed attempt could otherwise reach a later run with the same ID. */

@@ -234,9 +234,9 @@ public final class ClusterClient {
         });
   }
 
-  /** Returns whether a command for {@code runId} would now get OVERLOADED without an attempt. */
-  public boolean isOverloaded(String runId) {
-    return getWindow(Slots.computeSlot(runId)).isFull(loop.getNanoTime());
+  /** Returns whether a command of {@code sizeBytes} would now get OVERLOADED without an attempt. */
+  public boolean isOverloaded(String runId, int sizeBytes) {
+    return getWindow(Slots.computeSlot(runId)).isFull(sizeBytes, loop.getNanoTime());
   }
 
   private CommandWindow getWindow(int slot) {
@@ -355,7 +355,7 @@ public final class ClusterClient {
   }
 
   private @Nullable CommandResult admitCommand(Command command, int slot, int precedingSendCount) {
-    return !closed && getWindow(slot).isFull(loop.getNanoTime())
+    return !closed && getWindow(slot).isFull(command.getSerializedSize(), loop.getNanoTime())
         ? LEADER_OVERLOADED
         : admitCall(slot, command.getSerializedSize(), precedingSendCount);
   }
@@ -479,7 +479,7 @@ public final class ClusterClient {
       return;
     }
     if (!(operation.call instanceof Call.OfQuery)) {
-      getWindow(operation.slot).recordRefusal(loop.getNanoTime());
+      getWindow(operation.slot).recordRefusal(operation.call.getCommandBytes(), loop.getNanoTime());
     }
     if (operation.inDoubt
         || operation.resultPending

@@ -2,6 +2,8 @@ package dev.mailrun.transport.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.mailrun.protocol.SizeClasses;
+
 /**
  * Limits one client's pending commands for one partition while its leader is overloaded, so that
  * the client refuses the excess and the leader does not have to parse it.
@@ -9,7 +11,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * <p>Each refusal that the client does not retry shrinks the window by one command, and each other
  * answer grows it by a half. So the leader refuses under half of the attempts at any offered load,
  * and the window recovers from a pause of the leader in a few round trips. The window has no limit
- * from one second after the leader's last refusal. See journal/overload.md.
+ * from one second after the leader's last refusal. It applies only to commands from the smallest
+ * {@linkplain SizeClasses size class} that was refused. See journal/overload.md.
  */
 final class CommandWindow {
   static final int MIN_LIMIT = 8;
@@ -19,17 +22,19 @@ final class CommandWindow {
 
   private double limit = Double.POSITIVE_INFINITY;
   private long lastRefusalNanos;
+  private int minRefusedSizeClass = SizeClasses.COUNT;
   private int pendingCount;
 
-  boolean isFull(long nowNanos) {
+  boolean isFull(int sizeBytes, long nowNanos) {
     if (nowNanos - lastRefusalNanos > LIMIT_DURATION_NANOS) {
       removeLimit();
     }
-    return pendingCount >= limit;
+    return pendingCount >= limit && SizeClasses.classifySize(sizeBytes) >= minRefusedSizeClass;
   }
 
   void removeLimit() {
     limit = Double.POSITIVE_INFINITY;
+    minRefusedSizeClass = SizeClasses.COUNT;
   }
 
   int getPendingCount() {
@@ -48,7 +53,8 @@ final class CommandWindow {
     limit += GROWTH_PER_ANSWER;
   }
 
-  void recordRefusal(long nowNanos) {
+  void recordRefusal(int sizeBytes, long nowNanos) {
+    minRefusedSizeClass = Math.min(minRefusedSizeClass, SizeClasses.classifySize(sizeBytes));
     limit = Math.max(Math.min(limit, pendingCount) - 1, MIN_LIMIT);
     lastRefusalNanos = nowNanos;
   }

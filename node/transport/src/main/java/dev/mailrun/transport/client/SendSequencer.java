@@ -284,6 +284,11 @@ final class SendSequencer {
     }
 
     @Override
+    public int getCommandBytes() {
+      return first.command.getSerializedSize();
+    }
+
+    @Override
     public boolean expiresAtDeadline() {
       return true;
     }

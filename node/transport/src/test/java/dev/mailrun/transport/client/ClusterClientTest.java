@@ -358,7 +358,7 @@ class ClusterClientTest {
     cluster.advanceMillis(10);
 
     assertThat(first.requests).hasSize(CommandWindow.MIN_LIMIT);
-    assertThat(client.isOverloaded("run")).isTrue();
+    assertThat(client.isOverloaded("run", 0)).isTrue();
   }
 
   @Test

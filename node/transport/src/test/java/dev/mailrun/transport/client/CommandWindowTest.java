@@ -12,6 +12,21 @@ class CommandWindowTest {
   private long nowNanos;
 
   @Test
+  void refusalsOfLargeCommandsDoNotLimitSmallOnes() {
+    var limited = new CommandWindow();
+    for (int count = 0; count < 20; count++) {
+      limited.addCommand();
+    }
+
+    limited.recordRefusal(1 << 20, 0);
+    assertThat(limited.isFull(1 << 20, 0)).isTrue();
+    assertThat(limited.isFull(100, 0)).isFalse();
+
+    limited.recordRefusal(200, 0);
+    assertThat(limited.isFull(100, 0)).isTrue();
+  }
+
+  @Test
   void overloadedLeaderStaysBusyAndRefusesAtMostAThirdOfTheAttempts() {
     int leaderLimit = 500;
     runRoundTrip(leaderLimit);
@@ -42,12 +57,12 @@ class CommandWindowTest {
   /** Returns the number of commands that reached the leader. */
   private int runRoundTrip(int leaderLimit) {
     int sentCount = 0;
-    for (; sentCount < OFFERED_COUNT && !window.isFull(nowNanos); sentCount++) {
+    for (; sentCount < OFFERED_COUNT && !window.isFull(0, nowNanos); sentCount++) {
       window.addCommand();
     }
     for (int index = sentCount - 1; index >= 0; index--) {
       if (index >= leaderLimit) {
-        window.recordRefusal(nowNanos);
+        window.recordRefusal(0, nowNanos);
       } else {
         window.recordAnswer();
       }
