@@ -2,7 +2,7 @@
 
 Found by an independent tester, a model, at d1846202 (console/05; K30). Promise: CONSOLE-4.
 
-Status: fixed, except for two cosmetic faults
+Status: fixed
 
 | | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -14,7 +14,7 @@ Status: fixed, except for two cosmetic faults
 | f | A re-send to `target ` started another run | An ID may have spaces | An ID with an outer space needs a confirmation |
 | g | The form hid a date without a time, and dropped a label's line break | The browser sanitizes inputs | Times are normalized, and an unedited field keeps its value |
 | h | An invalid content type showed "not confirmed" | `fetch` threw after the attempt was noted | Both checks precede that |
-| i | Date fields overlap; "Load more" closes payloads | | Not fixed |
+| i | Date fields overlap; "Load more" closes payloads | A fixed width; each page rebuilt the list | The fields take their own width, and items with an open disclosure are kept (`ConsoleTest`) |
 
 `ConsoleRepairTest.actionsUseOnlyTheFilterThatTheFormShows` covers c and g, and `nodeWithoutAReportToANewControllerIsNotNamedAtOnce` covers d.
 

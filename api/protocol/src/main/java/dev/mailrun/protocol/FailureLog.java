@@ -18,6 +18,8 @@ public final class FailureLog {
   public record Subject(String singular, String plural) {
     public static final Subject RUN = new Subject("Run", "runs");
     public static final Subject TASK = new Subject("A task of run", "tasks");
+    public static final Subject PARKING_TASK =
+        new Subject("A task that parks run", "tasks that park runs");
 
     public static Subject ofStep(String name) {
       return new Subject("Step \"" + name + "\" of run", "attempts of step \"" + name + "\"");

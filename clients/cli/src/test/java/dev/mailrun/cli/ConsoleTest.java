@@ -599,6 +599,35 @@ final class ConsoleTest {
         .doesNotContain("#151");
   }
 
+  @Test
+  void laterPageKeepsAPayloadOpen() throws Exception {
+    http.startWaits("opened", Collections.nCopies(300, "{'name': 'scan'}").toArray(String[]::new));
+    sendScansAndWait("opened", 0, 201);
+    signIn("#/run?id=opened");
+    browser.clickLabel(".timeline", "Payload");
+    browser.waitForText(".timeline details[open]", "{}");
+
+    browser.clickLabel(".footer", "Load more");
+
+    browser.waitForText(".timeline li:last-child", "Wait for scan waiting");
+    assertThat(browser.readTexts(".timeline details[open] pre")).containsExactly("{}");
+  }
+
+  @Test
+  void dateFieldsStayWithinTheirLabels() throws Exception {
+    signIn("#/runs?startedAfter=2027-01-11");
+    browser.waitForText("main", "Started after");
+
+    assertThat(
+            browser.executeScript(
+                """
+                return [...document.querySelectorAll('[type=datetime-local]')]
+                  .map((input) => input.offsetWidth <= input.closest('label').offsetWidth)
+                  .join();
+                """))
+        .isEqualTo("true,true,true,true");
+  }
+
   private static void sendScansAndWait(String runId, int fromIndex, int toIndex) throws Exception {
     for (int index = fromIndex; index < toIndex; index++) {
       http.send(runId, "scan", "r" + index, "{}");

@@ -42,6 +42,9 @@ final class ChangeReader implements FeedReader.Environment {
           page.cursor().encode(),
           page.hasMore());
     } catch (CompletionException e) {
+      if (e.getCause() instanceof IllegalStateException clientClosed) {
+        throw clientClosed;
+      }
       CommandResult refusal = FeedRefusalException.toResult(e);
       throw Commands.createException(refusal.getCode(), refusal.getMessage());
     } finally {

@@ -149,6 +149,15 @@ class MailrunClientTest {
   }
 
   @Test
+  void readOfTheChangeFeedNamesTheClosedClient() {
+    client.close();
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> client.readChanges(null, ChangeOptions.ALL))
+        .withMessage("The client is closed");
+  }
+
+  @Test
   void completesEveryFutureThatRacesWithClose() {
     answerWith(ResultCode.RESULT_CODE_ACCEPTED);
     var futures =

@@ -20,6 +20,7 @@ import dev.mailrun.protocol.ChangeSlice;
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.CommandResult;
+import dev.mailrun.protocol.FeedStatus;
 import dev.mailrun.protocol.HistoryBlocks;
 import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.KeyReceipt;
@@ -39,6 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ import org.jspecify.annotations.Nullable;
 final class LocalPartition {
   /** An entry of a due index. Entries with one due time are ordered by {@code sequence}. */
   record DueWork(long dueTime, long sequence, Table index, String runId) {}
+
+  private static final AtomicLong CREATED_COUNT = new AtomicLong();
+
+  /** Partitions with one start time have one lineage, and would accept each other's cursors. */
+  private final long lineageOffset = CREATED_COUNT.incrementAndGet();
 
   private final SortedMapStore store = new SortedMapStore();
   private final PartitionEngine engine;
@@ -132,9 +139,11 @@ final class LocalPartition {
         read.hasRange()
             ? engine.createFeedScan(read.getRange()).readSlice(store)
             : ChangeSlice.newBuilder();
+    FeedStatus status = engine.getFeedStatus();
     return QueryResult.newBuilder()
         .setCode(RESULT_CODE_OK)
-        .setChangeSlice(slice.setStatus(engine.getFeedStatus()))
+        .setChangeSlice(
+            slice.setStatus(status.toBuilder().setLineage(status.getLineage() + lineageOffset)))
         .build();
   }
 

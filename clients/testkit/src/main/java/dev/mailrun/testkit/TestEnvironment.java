@@ -74,7 +74,7 @@ public final class TestEnvironment {
 
   /**
    * Restores the state of a new environment: without runs, workflows and interceptors, and at the
-   * start time. Its clients stay usable.
+   * start time. Its clients stay usable, and earlier cursors of the change feed expire.
    */
   public TestEnvironment reset() {
     var newPartition = new LocalPartition(startTime.toEpochMilli());

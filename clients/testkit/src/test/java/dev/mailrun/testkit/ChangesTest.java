@@ -42,6 +42,18 @@ class ChangesTest {
   }
 
   @Test
+  void cursorExpiresAtAResetOfTheEnvironment() throws Exception {
+    String cursor = client.readChanges(null, ChangeOptions.ALL).cursor();
+
+    environment.reset();
+
+    assertThatExceptionOfType(RequestRefusedException.class)
+        .isThrownBy(() -> client.readChanges(cursor, ChangeOptions.ALL))
+        .extracting(RequestRefusedException::getCode)
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
   void eachChangeHasTheStateAndTheLabelsOfItsTime() throws Exception {
     environment.register(
         WorkflowDefinition.of("order", Void.class, (context, input) -> processOrder(context)));

@@ -41,7 +41,6 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * Makes every transition of every {@link ActiveTask} of a worker. It is confined to the loop.
@@ -507,7 +506,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     if (task.getState() == State.ABORTING) {
       end(task);
     } else if (!decision.commands().isEmpty()) {
-      logFailure(decision.commands().getLast());
+      logFailedTask(decision.commands().getLast(), task.getTask().getWorkflow());
       for (Command command : decision.commands()) {
         logFailedStepsAndRun(command, task.getTask().getWorkflow());
       }
@@ -703,18 +702,19 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     }
   }
 
-  private static void logFailure(Command command) {
+  private void logFailedTask(Command command, String workflow) {
     FailTask failure = command.getFailTask();
-    if (command.hasFailTask()) {
-      String effect =
-          failure.getPark() ? "is parked unless another build can execute it" : "failed a task";
-      LOG.atLevel(failure.getUnknownVersion() ? Level.DEBUG : Level.WARN)
-          .log(
-              "Run \"{}\" {}: {}: {}",
-              PrintableText.escape(command.getRunId()),
-              failure.getUnknownVersion() ? "needs another build" : effect,
-              failure.getCause().getType(),
-              PrintableText.escape(failure.getCause().getMessage()));
+    if (failure.getUnknownVersion()) {
+      LOG.debug(
+          "Run \"{}\" needs another build: {}",
+          PrintableText.escape(command.getRunId()),
+          PrintableText.escape(failure.getCause().getMessage()));
+    } else if (command.hasFailTask()) {
+      failureLog.recordFailure(
+          failure.getPark() ? FailureLog.Subject.PARKING_TASK : FailureLog.Subject.TASK,
+          command.getRunId(),
+          workflow,
+          failure.getCause());
     }
   }
 }

@@ -66,6 +66,22 @@ final class FailureLoggingTest {
     assertThat(findLines(" more runs of workflow ")).isNotEmpty();
   }
 
+  @Test
+  void logsTheFirstFailedTaskAndCountsTheOthers() {
+    harness.run(
+        (context, unused) -> {
+          throw new IllegalStateException("unknown currency");
+        });
+    for (int index = 0; index < 100; index++) {
+      harness.submitStart("other-" + index, 0);
+    }
+    harness.waitUntilIdle();
+
+    assertThat(findLines("unknown currency")).isNotEmpty().hasSizeLessThan(10);
+    harness.stopWorker();
+    assertThat(findLines(" more tasks of workflow ")).isNotEmpty();
+  }
+
   private List<String> findLines(String text) {
     return logOutput.toString(UTF_8).lines().filter(line -> line.contains(text)).toList();
   }

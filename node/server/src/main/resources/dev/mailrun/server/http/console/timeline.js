@@ -72,12 +72,23 @@ async function createPagedList(run, sources, getItems, endText, view) {
   const footer = await createPagingFooter(
     {
       loadPage: loadPages,
-      render: () => list.replaceChildren(...getItems().map(createListItem)),
+      render: () => renderItems(list, getItems()),
       describeEnd: () => (sources.every(({pageToken}) => pageToken === null) ? endText : null),
     },
     view,
   );
   return [list, footer];
+}
+
+/** Keeps the elements that have an open disclosure. Their position or title identifies them. */
+function renderItems(list, items) {
+  const getKey = (element) =>
+    ['time', '.title'].map((part) => element.querySelector(part).textContent).join('\n');
+  const openElements = [...list.querySelectorAll(':scope > li:has(details[open])')];
+  const openByKey = new Map(openElements.map((element) => [getKey(element), element]));
+  list.replaceChildren(
+    ...items.map(createListItem).map((element) => openByKey.get(getKey(element)) ?? element),
+  );
 }
 
 /** A child's outcome is an event with a reserved name. */
