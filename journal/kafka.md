@@ -129,10 +129,15 @@ A refusal is committed before the target's next batch. But within a batch, a lat
 |---|---|
 | One event name in a batch | Used only below state machine version 5. A run with alternating names gets one event for each round trip. It also misses a reset between the requests of one large batch |
 | The leader awaits each result before it appends a send with another name | Not built. It has the same limit, with a commit in place of the round trip |
-| A send lists the names before it, and is refused if one is closed | Not built. It is quadratic in the names, and misses the same reset |
 | The next owner asks whether later records are stored | Not built. It needs the right to read, and does not know how far its predecessor came |
-| **A send names its predecessor, and is stored only if the receiver has that** | Chosen. It holds across requests, redirects of keys and every kind of refusal |
+| A send names its predecessor, and is stored only if the receiver has that | Built first, and wrong: [a duplicate restarts the chain](bugs/s3-clients-01-duplicate-reorders-kafka-records.md) |
+| The same, and a refusal fails the rest of its request | Not built. The sends are separate commands, so the run's record would need the state of each chain, and a write for each refusal or duplicate |
+| **A send lists the names before it, and is refused if one is closed** | Chosen, after it was first rejected as quadratic in the names and blind to a reset |
 
-A duplicate and a closed name or run are answered first, so a batch to a closed run still becomes dead letters with one commit. A key that changes its holder within a batch
-refuses one send needlessly, which then begins the next batch. The cost is a second reference ID in each further send, and its lookup. Refused and accepted
+The lists only grow within a batch, so the sends behind a refused one are refused whatever the mailbox has. A closed name is the only reversible refusal that needs this:
+the quota has `preceding_bytes`, and an invalid record is never accepted. A limit of 32 names in a list bounds the quadratic part. A reset cannot fall inside a request,
+and `SendSequencer` begins no further one behind a closed name.
+
+A duplicate and a closed name or run are answered first, so a request to a closed run still becomes dead letters with one commit. A duplicate with a closed name
+refuses the next send needlessly, which then begins the next batch. The cost is the list in each further send, and a lookup for each name. Refused and accepted
 records that alternate for one target now need a commit for each refusal.

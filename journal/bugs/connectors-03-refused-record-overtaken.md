@@ -17,7 +17,7 @@ instance, a former owner and a record in doubt.
 crash.
 
 **The case that remained:** A leader went on with a request behind `event_closed`, and could accept an event with another name. If the instance crashed before its commit,
-and the mailbox reopened before the next owner's attempt, the refused record followed that event. Each further send of a batch now names its predecessor; see
+and the mailbox reopened before the next owner's attempt, the refused record followed that event. Each further send of a batch now lists the event names before it; see
 [kafka.md](../kafka.md#a-batch-that-stops-at-a-refusal-050). `ForwarderTest.aCrashBeforeTheCommitOfEventClosedKeepsTheOrder` and `PredecessorTest` test it.
 
 An operator who moves an offset back erases the commit's list, so earlier dead letters are sent again. A dead letter can still be written twice.
