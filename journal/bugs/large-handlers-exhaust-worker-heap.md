@@ -25,7 +25,7 @@ records its finished steps and unwinds. Replies that fill a commit are committed
 | **Only earlier large handlers count against each, and the first is exempt** | Chosen. As many finish as fit, and a run that is larger than the budget still executes |
 | A refused task that comes back executes until it is refused again | The first version. Only 218 of the 250 loops completed in 75 s, since Python kept encoding states in vain. The worker now remembers the size |
 
-**Tests.** `ThreadedWorkerTest.largeHistoriesAreReplayedOneAtATime`, `handlerThatIsRefusedMemoryRecordsItsStepAndContinuesLater` and `repliesThatFillACommitAreCommittedBeforeTheNext`.
+**Tests.** `ThreadedWorkerTest.handlerThatAccumulatesTooMuchBesideAnEarlierOneIsReleased`, `handlerThatIsRefusedMemoryRecordsItsStepAndContinuesLater` and `repliesThatFillACommitAreCommittedBeforeTheNext`.
 
 **Cost.** The worker cannot see what a handler keeps, so all that it has read counts. Runs with large histories and long steps are therefore less concurrent than their real memory would allow.
 Later handlers that are already in a step do not count against earlier ones, so the total can exceed the budget by a factor of about ln n for n large handlers.

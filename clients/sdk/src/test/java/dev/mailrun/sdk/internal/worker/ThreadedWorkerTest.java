@@ -451,39 +451,38 @@ final class ThreadedWorkerTest {
     }
   }
 
-  /** Each history has 4 MB, so only the first large handler may hold all of it. */
+  /** Each handler reads 4 MB of outcomes in one task. Only the first may exceed the budget. */
   @Test
-  void largeHistoriesAreReplayedOneAtATime() {
+  void handlerThatAccumulatesTooMuchBesideAnEarlierOneIsReleased() {
+    EventKey<String> document = EventKey.of("document", String.class);
     var holderCount = new AtomicInteger();
-    var maxHolderCount = new AtomicInteger();
-    Workflow<Integer, ?> handler =
-        (context, unused) -> {
-          for (int index = 0; index < 40; index++) {
-            context.step("export", String.class, step -> "x".repeat(100_000));
-          }
-          context.waitFor(NUMBER);
-          context.step(
-              "sum",
-              step -> {
-                maxHolderCount.accumulateAndGet(holderCount.incrementAndGet(), Math::max);
-                Thread.sleep(300);
-                holderCount.decrementAndGet();
-              });
-          return 0;
-        };
-    List<String> runIds = List.of("first", "second", "third");
-    harness.setLimits(100, 1 << 30, 0);
-    harness.deploy(handler);
-    runIds.forEach(runId -> harness.submitStart(runId, null));
-    harness.waitUntilIdle();
-    harness.stopWorker();
-    runIds.forEach(runId -> harness.submitSend(runId, NUMBER, 1));
+    var end = new CountDownLatch(1);
     harness.setLimits(100, 2 << 20, 0);
+    List<String> runIds = List.of("first", "second");
+    for (String runId : runIds) {
+      harness.submitStart(runId, null);
+      IntStream.range(0, 40)
+          .forEach(index -> harness.submitSend(runId, document, "x".repeat(100_000)));
+    }
 
-    harness.deploy(handler);
+    harness.deploy(
+        (context, unused) -> {
+          IntStream.range(0, 40).forEach(index -> context.waitFor(document));
+          return context.step(
+              "hold",
+              Boolean.class,
+              step -> holderCount.incrementAndGet() > 0 && end.await(1, TimeUnit.MINUTES));
+        });
+    harness.waitUntil(() -> hasReleasedIdleTask() || holderCount.get() == 2);
+
+    assertThat(hasReleasedIdleTask()).isTrue();
+    end.countDown();
     harness.waitUntil(() -> areCompleted(runIds));
+    assertThat(holderCount).hasValue(2);
+  }
 
-    assertThat(maxHolderCount).hasValue(1);
+  private boolean hasReleasedIdleTask() {
+    return harness.getFrames().stream().anyMatch(frame -> frame.getIdleReleasedTasksCount() > 0);
   }
 
   @Test
@@ -494,7 +493,6 @@ final class ThreadedWorkerTest {
     harness.setLimits(100, 1 << 20, 0);
     harness.deploy(
         (context, unused) -> {
-          executionCount.incrementAndGet();
           context.step("book", Integer.class, step -> bookCount.incrementAndGet());
           context.setLabel("stage", "booked");
           return ((ForeignContext) context)
@@ -509,11 +507,9 @@ final class ThreadedWorkerTest {
         });
     harness.submitStart("first", null);
     harness.waitUntil(() -> holderCount.get() == 1);
-    int firstExecutionCount = executionCount.get();
 
     harness.submitStart("second", null);
-    harness.waitUntil(
-        () -> executionCount.get() > 2 * firstExecutionCount || holderCount.get() > 1);
+    harness.waitUntil(() -> hasReleasedIdleTask() || holderCount.get() > 1);
     assertThat(holderCount).hasValue(1);
     end.countDown();
     harness.waitUntil(() -> areCompleted(List.of("first", "second")));
