@@ -11,7 +11,8 @@ import java.util.function.LongSupplier;
  * <p>That work shares the loop, the store and the log with live commands. Each has a <i>load</i>,
  * which is 1 at its capacity. The rate changes in proportion to the distance of the highest load
  * from 1, so it settles where the scarcest resource is in full use, whatever an item costs. The
- * minimum rate holds at any load, which P7 needs. See journal/storms.md.
+ * minimum rate holds at any load, which P7 needs, unless the loop cannot execute it: more would
+ * then finish no sooner, and only queue in the log. See journal/storms.md.
  */
 final class WorkBudget {
   /** In tokens per second. A timeout takes two tokens: for its command and for its task. */
@@ -23,7 +24,13 @@ final class WorkBudget {
   static final double MAX_UTILIZATION = 0.9;
 
   /** Tokens are spent once per turn, so this keeps the minimum rate for turns of up to 250 ms. */
-  private static final double MIN_CAPACITY = MIN_RATE / 4;
+  private static final double MAX_SAVED_TOKENS = MIN_RATE / 4;
+
+  /** A busy loop has at most the tokens of this time in its log, where decisions wait for them. */
+  static final long MAX_QUEUE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A loop that is idle for this fraction of its time is not the cause of a slow log. */
+  private static final double SPARE_FRACTION = 0.25;
 
   /** Raises the minimum rate, so that timeouts and purges keep up under any overload. */
   private static final double TOKENS_PER_LIVE_COMMAND = 0.5;
@@ -44,6 +51,13 @@ final class WorkBudget {
   private LongSupplier loopBusyNanos = () -> 0;
   private double rate = INITIAL_RATE;
   private double minRate = MIN_RATE;
+
+  /** The part of {@link #minRate} that follows live traffic. */
+  private double liveShareRate;
+
+  /** The fraction of the rate that the loop can execute without a longer queue. */
+  private double usableFraction = 1;
+
   private double tokens = getCapacity();
   private long turnNanos;
   private boolean hasCheckpointInFlight;
@@ -88,7 +102,7 @@ final class WorkBudget {
   }
 
   private double getCapacity() {
-    return Math.max(rate * PERIOD_NANOS / 2e9, MIN_CAPACITY);
+    return rate * PERIOD_NANOS / 2e9;
   }
 
   /** Notes, before {@link #beginTurn}, that a checkpoint has waited for {@code elapsedNanos}. */
@@ -102,14 +116,16 @@ final class WorkBudget {
     double elapsedNanos = (double) (nowNanos - turnNanos);
     turnNanos = nowNanos;
     // A late turn finds live commands waiting, so the time that it has lost is not spare.
-    tokens +=
-        Math.max(rate * Math.min(elapsedNanos, (double) LINGER_NANOS), minRate * elapsedNanos)
-            / 1e9;
-    if (tokens > getCapacity()) {
+    double fullCount =
+        Math.max(rate * Math.min(elapsedNanos, (double) LINGER_NANOS), minRate * elapsedNanos);
+    double earnedCount = Math.max(usableFraction * fullCount, liveShareRate * elapsedNanos) / 1e9;
+    double capacity = Math.max(getCapacity(), Math.min(earnedCount, MAX_SAVED_TOKENS));
+    tokens += earnedCount;
+    if (tokens > capacity) {
       // An unused rate says nothing about the capacity.
       double decayedRate = rate * Math.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS);
       rate = Math.min(rate, Math.max(decayedRate, Math.max(INITIAL_RATE, minRate)));
-      tokens = getCapacity();
+      tokens = capacity;
     }
     storeUtilization +=
         ((wasStoreBusy ? 1 : 0) - storeUtilization)
@@ -177,17 +193,17 @@ final class WorkBudget {
     if (!wasExhausted) {
       adaptedRate = Math.min(adaptedRate, Math.max(INITIAL_RATE, rate));
     }
-    double baseRate =
-        Math.max(MIN_RATE, TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos);
+    double commandRate = TOKENS_PER_LIVE_COMMAND * liveCommandCount * 1e9 / elapsedNanos;
+    int delayedTaskCount = Math.max(liveTaskCount - liveCommandCount, 0);
+    double taskRate = TOKENS_PER_DELAYED_TASK * delayedTaskCount * 1e9 / elapsedNanos;
+    liveShareRate = commandRate + taskRate;
+    minRate = Math.max(MIN_RATE, commandRate) + taskRate;
+    usableFraction =
+        Math.min(
+            Math.max(MAX_QUEUE_NANOS / latencyNanos, (1 - loopUtilization) / SPARE_FRACTION), 1);
     optionalRate +=
-        (takenTokenCount * 1e9 / elapsedNanos - baseRate - optionalRate)
+        (takenTokenCount * 1e9 / elapsedNanos - minRate - optionalRate)
             * computeWeight(elapsedNanos, RATE_TIME_CONSTANT_NANOS);
-    minRate =
-        baseRate
-            + TOKENS_PER_DELAYED_TASK
-                * Math.max(liveTaskCount - liveCommandCount, 0)
-                * 1e9
-                / elapsedNanos;
     rate = Math.max(adaptedRate, minRate);
     // A backlog must not raise its own baseline, unless it can hardly yield any further.
     if (delayNanos < 0 || !wasExhausted || rate < 1.1 * minRate) {

@@ -19,6 +19,7 @@ class WorkBudgetTest {
   private final WorkBudget budget = new WorkBudget(0);
   private long nowMillis;
   private int liveCommandsPerTurn;
+  private int liveTasksPerTurn;
   private boolean hasBacklog;
 
   private double liveLoopUtilization;
@@ -31,6 +32,7 @@ class WorkBudgetTest {
 
   private DoubleSupplier baseLatencyMillis = () -> 10;
   private double logMicrosPerToken;
+  private boolean isLogOnTheLoop;
   private double logQueueMillis;
   private double maxLogQueueMillis;
 
@@ -158,6 +160,60 @@ class WorkBudgetTest {
     assertThat(tokenCount / 10.0).isCloseTo(WorkBudget.MIN_RATE, withinPercentage(1));
   }
 
+  /** At 1,000 µs, the minimum rate is four times what the loop can execute. */
+  @ParameterizedTest
+  @ValueSource(doubles = {400, 1_000})
+  void slowLoopIsKeptBusyWithAShortQueue(double microsPerToken) {
+    loopMicrosPerToken = microsPerToken;
+    logMicrosPerToken = microsPerToken;
+    isLogOnTheLoop = true;
+    runTurns(5_000);
+    hasBacklog = true;
+
+    assertThat(runTurns(10_000)).isCloseTo(1e6 / microsPerToken, withinPercentage(15));
+    assertThat(maxLogQueueMillis).isLessThan(1_000);
+  }
+
+  @Test
+  void slowLogOfAnIdleLoopKeepsTheMinimumRate() {
+    liveLoopUtilization = 0.7;
+    runTurns(5_000);
+    baseLatencyMillis = () -> 1_000;
+    hasBacklog = true;
+    runTurns(500);
+
+    assertThat(runTurns(1_000)).isGreaterThan(0.99 * WorkBudget.MIN_RATE);
+  }
+
+  @Test
+  void slowLogOfABusyLoopKeepsTheShareOfTheLiveRate() {
+    liveCommandsPerTurn = 80;
+    liveLoopUtilization = 1;
+    baseLatencyMillis = () -> 1_000;
+    hasBacklog = true;
+    runTurns(5_000);
+
+    assertThat(runTurns(5_000)).isCloseTo(10_000, withinPercentage(1));
+  }
+
+  @Test
+  void stormStartsWithTheTokensOfOneTurn() {
+    runTurns(5_000);
+
+    assertThat((double) takeAllTokens()).isLessThan(WorkBudget.INITIAL_RATE * 0.015);
+  }
+
+  @Test
+  void workThatOnlyKeepsUpWithDelayedTasksCannotYield() {
+    liveLoopUtilization = 1;
+    liveTasksPerTurn = 20;
+    hasBacklog = true;
+    runTurns(10_000);
+
+    assertThat(runTurns(1_000)).isCloseTo(WorkBudget.MIN_RATE + 10_000, withinPercentage(1));
+    assertThat(budget.canYield()).isFalse();
+  }
+
   @Test
   void pauseOfTheLoopSavesNoBurst() {
     loopMicrosPerToken = 20;
@@ -249,7 +305,12 @@ class WorkBudgetTest {
       budget.beginTurn(nowNanos);
       int tokenCount = hasBacklog ? takeAllTokens() : 0;
       totalCount += tokenCount;
-      loopBusyMillis += liveLoopUtilization * TURN_MILLIS + tokenCount * loopMicrosPerToken / 1e3;
+      for (int count = 0; count < liveTasksPerTurn; count++) {
+        budget.recordLiveTask();
+      }
+      double workMillis = liveLoopUtilization * TURN_MILLIS + tokenCount * loopMicrosPerToken / 1e3;
+      loopBusyMillis +=
+          isLogOnTheLoop ? Math.min(workMillis + logQueueMillis, TURN_MILLIS) : workMillis;
       advanceStore(tokenCount);
       logQueueMillis =
           Math.max(0, logQueueMillis + tokenCount * logMicrosPerToken / 1e3 - TURN_MILLIS);
