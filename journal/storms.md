@@ -73,6 +73,32 @@ one run each, on the shared machine. Only 0.3.0 had its AOT cache, and it met th
 
 In both later builds, tasks fell behind their expiries, which costs each such run another write and read. The workers shared their cores, and I did not find the cause.
 
+## Slow nodes
+
+Three cold nodes each had about a quarter of a core, beside a process of higher priority, with 600 sends a second and a storm of 15,000. Their live ack p99 was
+0.1 to 0.8 s even before the storm. All rows have the [window for tasks](task-window.md). Each is one run on a shared machine, and the two of a pair ran side by side.
+
+| Pair | Build | Live ack p50; p99, ms | Sample decided, s | All recorded; all handled, s |
+|---|---|---|---|---|
+| 1 | Neither change | 1,171; 6,816 | 9.9 | 2.6; 15.8 |
+| 1 | A lower rate for a busy loop | 750; 7,242 | 4.5 | 9.0; 16.8 |
+| 2 | Both changes | 729; 1,532 | 1.3 | 11.8; 12.5 |
+| 2 | Both, and a linger that ignores the commits of paced tasks | 995; 2,081 | 1.6 | 14.7; 15.9 |
+| 3 | Two rounds of entries for leaders | 461; 1,065 | 0.8 | 2.7; 5.8 |
+| 3 | **Both changes** | 408; 844 | 0.8 | 7.2; 7.4 |
+
+**The main cause was not the pacing.** Without the second change, the p99 rose by about 0.6 s in each second, even once the storm took only 300 tokens a second. A log of each
+period showed turns of 80 ms that proposed up to four entries and applied one, because the time for applying was 4 ms. That backlog outlasts its cause.
+A leader now applies two entries in a turn, within 100 ms. One would only stop the backlog from growing.
+
+The lower rate gains little here, because the storm's expiries end after 2.7 s anyway. It bounds the queue for larger storms: about 400 tokens are in the log, which
+took these nodes 300 to 400 ms. A smaller bound would lower the live latency in proportion. It would also slow the backlog after an outage on cold nodes, which has only 5 s.
+
+Two guesses were wrong:
+
+- **A limit on the tokens of one turn regulates itself.** The queue was in the log, and turns stayed short. With six such nodes the p99 went only from 7.6 to 5.7 s.
+- **A storm's commits shorten the linger, and its packets take the CPU.** The linger does fall, but keeping it was slower, as in the fourth row. Loopback packets are cheap, so that may differ on machines that tunnel them.
+
 ## The cost of archiving
 
 I did not postpone archiving or merging. A closed run that waits as a mutable record is written once more, and a postponed merge costs the same later.
