@@ -118,6 +118,7 @@ final class KeySetMachine implements StateMachine.Reloadable {
     assertThat(announced.pollFirstEntry().getKey()).isEqualTo(index);
     assertThat(replica.getSlots().contains(getSlot(data))).isTrue();
     node.executedCount++;
+    node.process.computeNanos += node.entryDurationNanos;
     dirtyKeys.add(data);
     digest = digest * 1_000_003 + data.hashCode();
     cluster.recordDigest(replica.getGroupId(), index, digest);

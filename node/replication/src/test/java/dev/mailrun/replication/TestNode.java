@@ -50,6 +50,7 @@ public final class TestNode {
   public boolean diskFaultInjected;
   boolean applyPaused;
   int executedCount;
+  long entryDurationNanos;
   int walDelayMicros = 1_000;
   public int stateFileDelayMicros = 1_000;
   int storeDelayMicros = 4_000;
@@ -64,6 +65,10 @@ public final class TestNode {
 
   void setLingerMillis(long millis) {
     turns.setLingerNanos(millis * 1_000_000);
+  }
+
+  void addTurnListener(Runnable listener) {
+    turns.addStage(TurnScheduler.Phase.SEND, listener);
   }
 
   boolean isUp() {

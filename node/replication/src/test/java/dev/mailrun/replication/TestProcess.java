@@ -24,6 +24,9 @@ final class TestProcess implements EventLoop, PeerMessenger {
   private boolean paused;
   private long postDelayNanos;
 
+  /** The time that has passed within tasks, on the clock of this process only. */
+  long computeNanos;
+
   TestProcess(TestCluster cluster, int nodeId) {
     this.cluster = cluster;
     this.nodeId = nodeId;
@@ -85,7 +88,7 @@ final class TestProcess implements EventLoop, PeerMessenger {
 
   @Override
   public long getNanoTime() {
-    return cluster.loop.getNanoTime();
+    return cluster.loop.getNanoTime() + computeNanos;
   }
 
   @Override

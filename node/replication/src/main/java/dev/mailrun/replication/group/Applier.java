@@ -220,7 +220,7 @@ public final class Applier implements Replica {
     return leader != null && leader.getTerm() == leadingTerm ? leader : null;
   }
 
-  boolean hasUnansweredProposals() {
+  public boolean hasUnansweredProposals() {
     return leadingTerm != 0 && appliedIndex < log.getLastIndex();
   }
 

@@ -10,7 +10,6 @@ import dev.mailrun.transport.EventLoop;
 import dev.mailrun.transport.Job;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +21,15 @@ import java.util.concurrent.TimeUnit;
 final class ApplyScheduler {
   private static final long MAX_TURN_BYTES = 1 << 20;
   private static final long MAX_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /**
+   * Each turn proposes an entry for each leader, however slow the node is. So it applies one too,
+   * and another, which shortens a backlog. See journal/storms.md.
+   */
+  private static final int MIN_LEADER_ROUNDS = 2;
+
+  /** Ends those rounds well before a heartbeat is missed. */
+  private static final long MAX_LEADER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final HostContext context;
   private final GroupTable groups;
@@ -62,29 +70,38 @@ final class ApplyScheduler {
   private void applyEntries() {
     long startNanos = context.getNanoTime();
     long appliedBytes = 0;
-    while (!runnable.isEmpty()) {
+    for (int roundIndex = 0; !runnable.isEmpty(); roundIndex++) {
+      long elapsedNanos = context.getNanoTime() - startNanos;
+      for (Applier applier : List.copyOf(runnable)) {
+        keepIfWithinBudget(applier, roundIndex, elapsedNanos, appliedBytes);
+      }
       Set<Applier> round = new LinkedHashSet<>(runnable);
       appliedBytes += applyInJobs(round);
-      boolean hasBudget = true;
-      for (Iterator<Applier> rest = round.iterator(); hasBudget && rest.hasNext(); ) {
-        Applier applier = rest.next();
-        int entryBytes = applier.applyNextEntry();
-        if (entryBytes == 0) {
-          runnable.remove(applier);
-        } else {
-          appliedBytes += entryBytes;
-          hasBudget = hasBudget(startNanos, appliedBytes);
+      for (Applier applier : round) {
+        if (keepIfWithinBudget(applier, roundIndex, elapsedNanos, appliedBytes)) {
+          int entryBytes = applier.applyNextEntry();
+          if (entryBytes == 0) {
+            runnable.remove(applier);
+          } else {
+            appliedBytes += entryBytes;
+            elapsedNanos = context.getNanoTime() - startNanos;
+          }
         }
-      }
-      if (!runnable.isEmpty() && !hasBudget(startNanos, appliedBytes)) {
-        runnable.clear();
-        context.requestPartialTurn();
       }
     }
   }
 
-  private boolean hasBudget(long startNanos, long appliedBytes) {
-    return appliedBytes < MAX_TURN_BYTES && context.getNanoTime() - startNanos < MAX_TURN_NANOS;
+  /** Returns false, and leaves {@code applier} to the next turn, if its budget has ended. */
+  private boolean keepIfWithinBudget(
+      Applier applier, int roundIndex, long elapsedNanos, long appliedBytes) {
+    boolean isOwedEntry = roundIndex < MIN_LEADER_ROUNDS && applier.hasUnansweredProposals();
+    if (appliedBytes < MAX_TURN_BYTES
+        && elapsedNanos < (isOwedEntry ? MAX_LEADER_NANOS : MAX_TURN_NANOS)) {
+      return true;
+    }
+    runnable.remove(applier);
+    context.requestPartialTurn();
+    return false;
   }
 
   /**
