@@ -92,7 +92,7 @@ Two misses remain.
 - **At-most-once steps across regions.** 4 of 24 seeds of `limit-regions` used 76 to 89%, all with such steps, so the scenario now requires 90% of other
   steps. The worst seed had 77% before these changes. Its permits must last for two round trips between regions and a commit, which took up to 395 ms,
   and 330 ms is the most that allows 90%. A fix would dispatch the task early, and have the worker wait for the start time, so that only the
-  variation of that delay needs validity. `ScenarioTest` has the failing test.
+  variation of that delay needs validity. [0.5.0 does that](bugs/k65-at-most-once-steps-miss-rate.md).
 - **Order during a pause of all workers.** In 1 of 80 seeds, a run started 62 ranks early. In the pause, one partition went on to get permits while
   the others got none, probably because only its node had credits left.
 

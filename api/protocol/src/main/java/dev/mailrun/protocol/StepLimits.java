@@ -5,6 +5,9 @@ public final class StepLimits {
   /** The first worker protocol version that asks for permits. */
   public static final int FIRST_VERSION = 4;
 
+  /** The first worker protocol and state machine version with {@code Permit.start_delay_nanos}. */
+  public static final int START_DELAY_VERSION = 5;
+
   public static final double MIN_PER_SECOND = 0.0001;
   public static final double MAX_PER_SECOND = 1_000_000;
   public static final int MAX_COUNT = 1_000_000;

@@ -104,9 +104,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      reason = "journal/step-limits.md#changes-of-leaders",
-      messagePattern = "of the rate")
   void atMostOnceStepsUse90PercentOfTheirRateAcrossRegions() {
     Map<String, Long> counters = Simulation.run(Scenario.LIMIT_REGIONS, 5_006, null).counters();
 

@@ -130,7 +130,7 @@ final class LimitScenario {
           for (ThreadedWorker worker : scenario.workers) {
             worker.getMachine().setRegionIndex(scenario.random.nextInt(REGION_NAMES.size()));
           }
-          scenario.serveDistantQueue(0.9, 0.8);
+          scenario.serveDistantQueue(0.9);
         });
   }
 
@@ -146,15 +146,12 @@ final class LimitScenario {
           int millis = scenario.random.nextInt(200, 300);
           Latency latency = Latency.ofMillis(millis, millis);
           scenario.workers.forEach(worker -> worker.getMachine().setExtraNetworkLatency(latency));
-          scenario.serveDistantQueue(0.6, 0.6);
+          scenario.serveDistantQueue(0.6);
         });
   }
 
-  /**
-   * A single run starts its step, and then a queue uses {@code minShare} of the rate. The permit of
-   * an at-most-once step must also last for the commit of its start.
-   */
-  private void serveDistantQueue(double minShare, double minAtMostOnceShare) {
+  /** A single run starts its step, and then a queue uses {@code minShare} of the rate. */
+  private void serveDistantQueue(double minShare) {
     simulation.waitUntilReplicasConverge();
     Kind kind = random.nextBoolean() ? Kind.RATE : Kind.AT_MOST_ONCE;
     startRun("single", kind);
@@ -170,7 +167,7 @@ final class LimitScenario {
     double expectedCount = duration.toSeconds() * requireNonNull(RATE.rateLimit()).perSecond();
     long percent = Math.round(100 * (startedRunIds.size() - initialCount) / expectedCount);
     simulation.scenarioCounters.put("limits.used_percent", percent);
-    if (percent < 100 * (kind == Kind.RATE ? minShare : minAtMostOnceShare)) {
+    if (percent < 100 * minShare) {
       throw new Violation("limits", kind + " steps used only " + percent + "% of the rate");
     }
     // New leaders then inherit the bounds of these permits.

@@ -63,6 +63,9 @@ final class Assignment {
   /** Of a rate limit, until the task has recorded an attempt. */
   @Nullable Permit ratePermit;
 
+  /** Runs when the at-most-once step of {@link #ratePermit} has been announced. */
+  @Nullable Runnable announcementListener;
+
   /** When the worker reported that {@link #ratePermit} has started no attempt. */
   OptionalLong permitReturnNanos = OptionalLong.empty();
 
@@ -179,6 +182,14 @@ final class Assignment {
     } else if (StepLimits.usesPermit(commit)) {
       ratePermit = null;
     }
+  }
+
+  /** Call it when a commit has been applied after which the task continues. */
+  void reportAnnouncement() {
+    if (announcementListener != null && ratePermit != null) {
+      announcementListener.run();
+    }
+    announcementListener = null;
   }
 
   boolean hasSubmittedCommand() {

@@ -332,6 +332,9 @@ final class AssignmentTable {
                 && (usesPermits || !result.getTaskContinues())) {
               assignment.releasePermits();
             }
+            if (result.getTaskContinues()) {
+              assignment.reportAnnouncement();
+            }
             onCommandResult(assignment, commit, result);
             callback.accept(commit.mayBeTruncated(result) ? TRUNCATED : result);
           });

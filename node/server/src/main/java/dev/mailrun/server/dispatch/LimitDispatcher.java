@@ -13,6 +13,7 @@ import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.StepLimit;
+import dev.mailrun.protocol.StepLimits;
 import dev.mailrun.protocol.TaskToken;
 import dev.mailrun.server.limit.LimitScans;
 import dev.mailrun.server.limit.PermitClient;
@@ -260,7 +261,7 @@ final class LimitDispatcher {
         onChange);
   }
 
-  private PermitTiming getTiming(String queueName) {
+  PermitTiming getTiming(String queueName) {
     PermitTiming timing = timingsByQueueName.computeIfAbsent(queueName, _ -> new PermitTiming());
     if (timingsByQueueName.size() > 2 * MAX_ACTIVE_QUEUES) {
       timingsByQueueName.keySet().removeIf(name -> !queuesByName.containsKey(name));
@@ -268,12 +269,16 @@ final class LimitDispatcher {
     return timing;
   }
 
+  private PermitTiming getRateTiming(Permit permit, String workflow) {
+    return getTiming(LimitIndex.formatQueueName(permit.getLimitsList().getLast(), workflow));
+  }
+
   /** Lets later permits last longer, if that of {@code assignment} has expired before its step. */
   void onTaskEnded(Assignment assignment) {
     Permit permit = assignment.ratePermit;
     boolean hasMissedBefore = missedRunIds.remove(assignment.runId);
     if (permit != null && assignment.permitReturnNanos.isPresent()) {
-      getTiming(LimitIndex.formatQueueName(permit.getLimitsList().getLast(), assignment.workflow))
+      getRateTiming(permit, assignment.workflow)
           .recordMiss(permit, assignment.permitReturnNanos.getAsLong(), hasMissedBefore);
       missedRunIds.add(assignment.runId);
       if (missedRunIds.size() > MAX_BUFFERED_ENTRIES) {
@@ -356,14 +361,24 @@ final class LimitDispatcher {
         router.createTaskPrefetch(waiter.run, requireNonNull(findWorker(waiter.run))),
         () -> {
           WorkerSession worker = isCurrent(waiter) ? findWorker(waiter.run) : null;
-          if (worker == null) {
+          if (worker == null || (permit.getStartDelayNanos() > 0 && !awaitsStartTime(worker))) {
             returnWaiter(waiter);
           } else {
             Assignment assignment = assignments.assign(waiter.run, worker, permit);
             assignment.heldPermits = waiter.heldPermits;
             assignment.ratePermit = permit.hasExpiresAtNanos() ? permit : null;
+            if (permit.hasExpiresAtNanos() && waiter.request.getAnnouncesSteps()) {
+              long dispatchNanos = getNanoTime();
+              PermitTiming timing = getRateTiming(permit, assignment.workflow);
+              assignment.announcementListener =
+                  () -> timing.recordAnnouncement(getNanoTime() - dispatchNanos);
+            }
           }
         });
+  }
+
+  static boolean awaitsStartTime(@Nullable WorkerSession worker) {
+    return worker != null && worker.hello.getProtocolVersion() >= StepLimits.START_DELAY_VERSION;
   }
 
   /** Frees what {@code waiter} holds, and queues its run again if that still needs a permit. */

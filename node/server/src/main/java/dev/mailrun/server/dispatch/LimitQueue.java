@@ -203,17 +203,17 @@ final class LimitQueue {
     PermitClient permits = client;
     if (permits != null) {
       Waiter next = findNextWaiter();
-      for (; next != null && permits.hasDuePermit(); next = findNextWaiter()) {
+      for (; next != null && permits.hasDuePermit(getLeadNanos(next)); next = findNextWaiter()) {
         waiters.remove(next.entry);
         int maxCount =
             next.heldPermits == null
                 ? next.request.getStepCount()
                 : next.heldPermits.permit.getStepCount();
-        passPermit(next, permits.takePermits(maxCount));
+        passPermit(next, permits.takePermits(maxCount, getLeadNanos(next)));
         loadRuns();
       }
       isStarved = next == null && !waiters.isEmpty();
-      if (!permits.hasDuePermit() || isStarved || loadingCount == 0) {
+      if (!permits.hasDuePermit(0) || isStarved || loadingCount == 0) {
         permits.releaseSparePermits();
       }
       if (head == null && !permits.awaitsGrant() && permits.countSparePermits() == 0) {
@@ -225,12 +225,21 @@ final class LimitQueue {
             next == null ? List.of() : listQueueTimes(permits),
             head == null ? loadedCount : head.estimateCount(loadedCount));
       }
-      scheduleTimer(permits.getTimerDelayNanos());
+      scheduleTimer(permits.getTimerDelayNanos(getLeadNanos(next)));
     }
     if (head != null) {
       head.refill(headCapacity);
     }
     return isStarved;
+  }
+
+  /** Returns how long before the start time of a permit {@code waiter} may get its task. */
+  private long getLeadNanos(@Nullable Waiter waiter) {
+    return waiter != null
+            && waiter.request.getAnnouncesSteps()
+            && LimitDispatcher.awaitsStartTime(dispatcher.findWorker(waiter.run))
+        ? dispatcher.getTiming(name).getLeadNanos()
+        : 0;
   }
 
   /** Unloads the runs of this queue's index entries, also those that wait for their rate limit. */

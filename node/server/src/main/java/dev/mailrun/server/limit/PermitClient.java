@@ -108,8 +108,8 @@ public final class PermitClient {
     return spareCount + windows.size();
   }
 
-  /** Drops the expired permits, and returns whether one can be taken now. */
-  public boolean hasDuePermit() {
+  /** Drops the expired permits, and returns whether one starts within {@code leadNanos}. */
+  public boolean hasDuePermit(long leadNanos) {
     long nowNanos = loop.getNanoTime();
     while (!windows.isEmpty() && windows.getFirst().expiryNanos() - nowNanos < MIN_VALIDITY_NANOS) {
       windows.removeFirst();
@@ -117,11 +117,11 @@ public final class PermitClient {
     }
     return limit.hasCount()
         ? spareCount > 0 && hasLease()
-        : !windows.isEmpty() && windows.getFirst().startNanos() - nowNanos <= 0;
+        : !windows.isEmpty() && windows.getFirst().startNanos() - nowNanos <= leadNanos;
   }
 
   /** Takes at least one due permit, and at most {@code maxCount}. */
-  public Permit takePermits(int maxCount) {
+  public Permit takePermits(int maxCount, long leadNanos) {
     Permit.Builder permit = Permit.newBuilder().addLimits(status.getLimit());
     int count = 0;
     if (limit.hasCount()) {
@@ -136,7 +136,9 @@ public final class PermitClient {
         if (window.expiryNanos() - permit.getExpiresAtNanos() < 0) {
           permit.setExpiresAtNanos(window.expiryNanos()).setValidityNanos(window.validityNanos());
         }
-      } while (++count < maxCount && hasDuePermit());
+        permit.setStartDelayNanos(
+            Math.max(permit.getStartDelayNanos(), window.startNanos() - loop.getNanoTime()));
+      } while (++count < maxCount && hasDuePermit(leadNanos));
     }
     maxRequestedCount = Math.min(maxRequestedCount + count, StepLimits.MAX_REQUESTED_PERMITS);
     return permit.setStepCount(count).build();
@@ -230,7 +232,7 @@ public final class PermitClient {
             .setHeldCount(heldCount)
             .setWaitingCount(waitingCount)
             .setRequiredValidityNanos(timing.takeRequiredValidityNanos())
-            .setRoundTripNanos(timing.roundTripNanos)
+            .setRoundTripNanos(timing.roundTripNanos + timing.announcementNanos)
             .build();
     reportedCount = heldCount;
     isValueReportDue = false;
@@ -291,12 +293,12 @@ public final class PermitClient {
   }
 
   /** Returns the time until a permit falls due or expires, or a retry or a report does. */
-  public long getTimerDelayNanos() {
+  public long getTimerDelayNanos(long leadNanos) {
     long nowNanos = loop.getNanoTime();
     if (windows.isEmpty()) {
       return retryNanos - nowNanos > 0 ? retryNanos - nowNanos : REPORT_PERIOD_NANOS;
     }
-    long startDelayNanos = windows.getFirst().startNanos() - nowNanos;
+    long startDelayNanos = windows.getFirst().startNanos() - leadNanos - nowNanos;
     return Math.max(
         1, startDelayNanos > 0 ? startDelayNanos : windows.getFirst().expiryNanos() - nowNanos);
   }

@@ -17,6 +17,23 @@ public final class PermitTiming {
   boolean wasGrantLate;
 
   private long requiredValidityNanos;
+  private long lastAnnouncementNanos = Long.MAX_VALUE;
+
+  /** The measured duration of an announcement, or 0. */
+  long announcementNanos;
+
+  /** Notes the time from the dispatch of a task until its step's announcement was committed. */
+  public void recordAnnouncement(long durationNanos) {
+    // After one slow commit, the next announced step must not wait for long.
+    announcementNanos = Math.min(durationNanos, lastAnnouncementNanos);
+    lastAnnouncementNanos = durationNanos;
+  }
+
+  /** Returns how long before its start time the task of an at-most-once step should begin. */
+  public long getLeadNanos() {
+    // A request for permits also takes a round trip and a majority, but may be to this node.
+    return lastAnnouncementNanos == Long.MAX_VALUE ? 2 * roundTripNanos : announcementNanos;
+  }
 
   /**
    * Notes that {@code permit} has started no step, and could not have before {@code useNanos}.

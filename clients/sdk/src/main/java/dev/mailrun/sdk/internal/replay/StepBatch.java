@@ -36,6 +36,10 @@ final class StepBatch {
 
   /** Another build may have requested the permit, for other limits or higher values. */
   private static boolean covers(Permit permit, StepBranch branch) {
+    // The worker waits for the start time only after the commit of an announcement.
+    if (permit.getStartDelayNanos() > 0 && !branch.step().options().isAtMostOnce()) {
+      return false;
+    }
     return listLimits(branch).stream()
         .allMatch(
             limit ->
@@ -47,18 +51,23 @@ final class StepBatch {
   }
 
   /** Creates the request for the first of {@code remaining}, and those like it that follow. */
-  static PermitRequest createRequest(List<StepBranch> remaining, boolean isCancellable) {
+  static PermitRequest createRequest(
+      List<StepBranch> remaining, boolean isCancellable, int stateMachineVersion) {
     List<StepLimit> limits = listLimits(remaining.getFirst());
-    long stepCount =
+    List<StepBranch> branches =
         remaining.stream()
             .filter(StepBranch::hasLimit)
             .limit(StepLimits.MAX_REQUESTED_PERMITS)
             .takeWhile(branch -> listLimits(branch).equals(limits))
-            .count();
+            .toList();
+    boolean announcesSteps =
+        stateMachineVersion >= StepLimits.START_DELAY_VERSION
+            && branches.stream().allMatch(branch -> branch.step().options().isAtMostOnce());
     return PermitRequest.newBuilder()
         .setStepName(remaining.getFirst().step().name())
         .addAllLimits(limits)
-        .setStepCount((int) stepCount)
+        .setStepCount(branches.size())
+        .setAnnouncesSteps(announcesSteps)
         .setCancellable(isCancellable)
         .build();
   }

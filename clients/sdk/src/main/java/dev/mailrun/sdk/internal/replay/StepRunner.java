@@ -76,7 +76,10 @@ record StepRunner(
         List<StepBranch> batch = selectBatch(remaining, announcedIndexes);
         if (batch.isEmpty()) {
           cursor.awaitPermit(
-              StepBatch.createRequest(remaining, isCancellable(remaining.getFirst())));
+              StepBatch.createRequest(
+                  remaining,
+                  isCancellable(remaining.getFirst()),
+                  gate.getTask().getStateMachineVersion()));
           continue;
         }
         if (announcedIndexes.isEmpty() && !gate.isStopping()) {

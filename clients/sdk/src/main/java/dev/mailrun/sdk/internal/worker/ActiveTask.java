@@ -98,6 +98,7 @@ final class ActiveTask implements TaskOwner {
   private final LongSupplier nanoClock;
   private final long deliveryNanos;
   private final long transitMillis;
+  private final long permitStartNanos;
   private State state = State.QUEUED;
   private volatile @Nullable TaskAssignment assignment;
   private TaskToken lastToken;
@@ -145,6 +146,10 @@ final class ActiveTask implements TaskOwner {
     this.nanoClock = workflow.environment.nanoClock();
     this.deliveryNanos = nanoClock.getAsLong();
     this.transitMillis = transitMillis;
+    this.permitStartNanos =
+        task.getPermit().getStartDelayNanos() > 0
+            ? host.getNanoTime() + task.getPermit().getStartDelayNanos()
+            : 0;
     this.lastToken = task.getToken();
     this.workflow = workflow;
     this.handler = handler;
@@ -384,6 +389,11 @@ final class ActiveTask implements TaskOwner {
   /** Returns whether an attempt may be in progress under the concurrency limit of the permit. */
   boolean holdsConcurrencyPermit() {
     return task.hasPermit() && task.getPermit().getLimits(0).hasCount() && !hasUsedPermit;
+  }
+
+  /** Returns the time until the permit's start time, if that is positive. */
+  long getPermitDelayNanos() {
+    return task.getPermit().getStartDelayNanos() > 0 ? permitStartNanos - host.getNanoTime() : 0;
   }
 
   @Override

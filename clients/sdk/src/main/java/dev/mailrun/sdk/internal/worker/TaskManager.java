@@ -559,10 +559,19 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
         response.hasQueryResult() ? response.getQueryResult().getCode() : result.getCode();
     switch (code) {
       case RESULT_CODE_OK -> {
-        if (task.getState() == State.COMMITTING) {
-          onCommandApplied(task, result);
-        } else {
+        if (task.getState() != State.COMMITTING) {
           onPage(task, task.pager.getEntries(response));
+        } else if (result.getTaskContinues() && task.getPermitDelayNanos() > 0) {
+          loop.schedule(
+              task.getPermitDelayNanos(),
+              () -> {
+                if (task.hasAssignment(assignment)) {
+                  onResponse(task, assignment, response);
+                  startHandlers();
+                }
+              });
+        } else {
+          onCommandApplied(task, result);
         }
       }
       case RESULT_CODE_NOT_LEADER, RESULT_CODE_SLOT_MOVED, RESULT_CODE_UNKNOWN ->
