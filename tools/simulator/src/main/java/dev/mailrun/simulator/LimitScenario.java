@@ -2,6 +2,9 @@ package dev.mailrun.simulator;
 
 import static dev.mailrun.simulator.runtime.SimulatedNetwork.REGION_NAMES;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.mailrun.engine.PartitionEngine;
 import dev.mailrun.protocol.CancelRun;
@@ -42,6 +45,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,10 +120,16 @@ final class LimitScenario {
   }
 
   /**
-   * Attempts go on for longer than a lease of their permits while their partition has no leader.
+   * Attempts go on for longer than a lease of their permits while their partition has no leader,
+   * and then while it is cut off from all other nodes.
    */
   static void runWithUnavailablePartition(Simulation simulation) {
-    runScript(simulation, LimitScenario::loseMajorityOfRuns);
+    runScript(
+        simulation,
+        scenario -> {
+          scenario.loseMajorityOfRuns("", LimitScenario::killNodes);
+          scenario.loseMajorityOfRuns("cut-", scenario::cutOffNodes);
+        });
   }
 
   /** The leaders and the workers are in any regions. */
@@ -220,14 +230,33 @@ final class LimitScenario {
     }
   }
 
-  private void loseMajorityOfRuns() {
+  private static Runnable killNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::kill);
+    return () -> nodes.forEach(SimulatedNode::start);
+  }
+
+  private Runnable cutOffNodes(List<SimulatedNode> nodes) {
+    Map<Boolean, List<Machine>> sides =
+        simulation.cluster.getNodes().stream()
+            .collect(partitioningBy(nodes::contains, mapping(SimulatedNode::getMachine, toList())));
+    return simulation
+        .cluster
+        .getNetwork()
+        .partition(requireNonNull(sides.get(true)), requireNonNull(sides.get(false)));
+  }
+
+  /** {@code injectFault} returns the action that ends its fault. */
+  private void loseMajorityOfRuns(
+      String runIdPrefix, Function<List<SimulatedNode>, Runnable> injectFault) {
     simulation.waitUntilReplicasConverge();
+    kindsByRunId.clear();
+    startedRunIds.clear();
     StepOptions.ConcurrencyLimit limit = requireNonNull(CONCURRENCY.concurrencyLimit());
     List<SimulatedNode> limitNodes = listReplicaNodes(limit.name());
     int majorityCount = limitNodes.size() / 2 + 1;
     List<SimulatedNode> lostNodes = List.of();
     for (int index = 0; kindsByRunId.size() < limit.count() && index < 10 * RUN_COUNT; index++) {
-      List<SimulatedNode> nodes = listReplicaNodes("long-" + index);
+      List<SimulatedNode> nodes = listReplicaNodes(runIdPrefix + "long-" + index);
       List<SimulatedNode> majority =
           nodes.stream()
               .sorted(Comparator.comparing(limitNodes::contains))
@@ -238,18 +267,18 @@ final class LimitScenario {
         lostNodes = majority;
       }
       if (majority.equals(lostNodes)) {
-        startRun("long-" + index, Kind.LONG_STEP);
+        startRun(runIdPrefix + "long-" + index, Kind.LONG_STEP);
       }
     }
     simulation.cluster.waitUntil(
         "the long steps have started", () -> startedRunIds.size() == kindsByRunId.size(), TIMEOUT);
     for (int index = 0; index < 20; index++) {
-      startRun("limited-" + index, Kind.BOTH_LIMITS);
+      startRun(runIdPrefix + "limited-" + index, Kind.BOTH_LIMITS);
     }
-    lostNodes.forEach(SimulatedNode::kill);
+    Runnable endFault = injectFault.apply(lostNodes);
     simulation.scenarioCounters.put("limits.outages", lostNodes.isEmpty() ? 0L : 1L);
     scheduler.runFor(LONG_STEP_DURATION);
-    lostNodes.forEach(SimulatedNode::start);
+    endFault.run();
     waitUntilRunsClose(simulation.cluster, operator);
   }
 

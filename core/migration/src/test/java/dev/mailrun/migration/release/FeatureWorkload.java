@@ -1,6 +1,7 @@
 package dev.mailrun.migration.release;
 
 import static dev.mailrun.migration.release.TracedPartition.parseText;
+import static java.util.Objects.requireNonNull;
 
 import dev.mailrun.engine.CommandHandlers;
 import dev.mailrun.engine.PartitionEngine;
@@ -232,7 +233,11 @@ public final class FeatureWorkload {
     }
     Map<String, CommandResult> answers = new LinkedHashMap<>();
     for (Command command : delivery.commands()) {
-      CommandResult answer = apply(command);
+      // A mutated commit can name a child with a reserved ID, whose start a node refuses.
+      CommandResult answer =
+          command.hasStart() && Keys.isRecordId(command.getRunId())
+              ? requireNonNull(CommandHandlers.validateCommand(command))
+              : apply(command);
       if (!Results.isRetryable(answer) && !isChosen(100)) {
         answers.put(command.getRunId(), answer);
       }

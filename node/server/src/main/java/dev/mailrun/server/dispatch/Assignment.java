@@ -165,6 +165,11 @@ final class Assignment {
     }
   }
 
+  void holdPermits(LimitQueue.HeldPermits permits) {
+    heldPermits = permits;
+    permits.assignment = this;
+  }
+
   /** Frees the permits of a step that has ended, or will not start. */
   void releasePermits() {
     if (heldPermits != null) {

@@ -521,7 +521,7 @@ final class AssignmentTable {
     }
   }
 
-  private static void sendNotice(Assignment assignment, TaskNotice.Kind kind) {
+  static void sendNotice(Assignment assignment, TaskNotice.Kind kind) {
     if (assignment.isHeld()) {
       assignment.worker.link.sendTaskNotice(
           TaskNotice.newBuilder().setToken(assignment.token).setKind(kind).build());

@@ -159,8 +159,8 @@ final class LimitDispatcher {
     RunHandle run = assignment.getRun();
     if (run.getDueTime(Table.LIMITED) != Long.MAX_VALUE
         && getRequest(run).getLimits(0).hasCount()) {
-      assignment.heldPermits =
-          openQueue(run.getIndexEntries().getQueueName()).adoptPermits(run, getRequest(run));
+      assignment.holdPermits(
+          openQueue(run.getIndexEntries().getQueueName()).adoptPermits(run, getRequest(run)));
     }
   }
 
@@ -365,7 +365,9 @@ final class LimitDispatcher {
             returnWaiter(waiter);
           } else {
             Assignment assignment = assignments.assign(waiter.run, worker, permit);
-            assignment.heldPermits = waiter.heldPermits;
+            if (waiter.heldPermits != null) {
+              assignment.holdPermits(waiter.heldPermits);
+            }
             assignment.ratePermit = permit.hasExpiresAtNanos() ? permit : null;
             if (permit.hasExpiresAtNanos() && waiter.request.getAnnouncesSteps()) {
               long dispatchNanos = getNanoTime();

@@ -7,6 +7,7 @@ import dev.mailrun.protocol.LimitStatus;
 import dev.mailrun.protocol.Permit;
 import dev.mailrun.protocol.PermitRequest;
 import dev.mailrun.protocol.StepLimit;
+import dev.mailrun.protocol.TaskNotice;
 import dev.mailrun.server.limit.PermitClient;
 import dev.mailrun.server.limit.QueueHead;
 import dev.mailrun.server.limit.QueuedRun;
@@ -14,10 +15,11 @@ import dev.mailrun.server.partition.Leadership;
 import dev.mailrun.transport.EventLoop;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +68,15 @@ final class LimitQueue {
     final Permit permit;
     private final int lapseCount = requireNonNull(client).getLapseCount();
 
-    HeldPermits(Permit permit) {
+    /** The run that has taken them. Null if they were adopted. */
+    private final @Nullable Waiter waiter;
+
+    /** Null until the run has its task. */
+    @Nullable Assignment assignment;
+
+    HeldPermits(Permit permit, @Nullable Waiter waiter) {
       this.permit = permit;
+      this.waiter = waiter;
     }
 
     /** Returns whether a step may still start with them. */
@@ -77,7 +86,7 @@ final class LimitQueue {
 
     void release() {
       requireNonNull(client).addUsedPermits(-permit.getStepCount());
-      holders.remove(this);
+      usedPermits.remove(this);
       requestPoll();
     }
   }
@@ -87,8 +96,10 @@ final class LimitQueue {
   private final Leadership leadership;
   private final TreeMap<QueuedRun, Waiter> waiters = new TreeMap<>();
 
-  /** The runs that have taken permits of this concurrency limit, and not yet released them. */
-  private final Map<HeldPermits, Waiter> holders = new LinkedHashMap<>();
+  /** The permits of this concurrency limit that have not been released. */
+  private final Set<HeldPermits> usedPermits = new LinkedHashSet<>();
+
+  private long lastNoticeNanos;
 
   /** Null while the queue is inactive. */
   private @Nullable QueueHead head;
@@ -108,6 +119,7 @@ final class LimitQueue {
     this.dispatcher = dispatcher;
     this.leadership = leadership;
     this.name = name;
+    lastNoticeNanos = leadership.getContext().loop().getNanoTime();
   }
 
   /** Without {@code mayHaveRuns}, the index has only the runs that are added from now on. */
@@ -189,7 +201,9 @@ final class LimitQueue {
     recordValue(run, request, 0);
     int count = Math.min(request.getStepCount(), request.getLimits(0).getCount());
     requireNonNull(client).addUsedPermits(count);
-    return new HeldPermits(Permit.newBuilder().setStepCount(count).build());
+    var adopted = new HeldPermits(Permit.newBuilder().setStepCount(count).build(), null);
+    usedPermits.add(adopted);
+    return adopted;
   }
 
   /** Returns the number of loaded runs that lack a worker's credit. */
@@ -225,12 +239,28 @@ final class LimitQueue {
             next == null ? List.of() : listQueueTimes(permits),
             head == null ? loadedCount : head.estimateCount(loadedCount));
       }
+      if (!permits.hasLease()) {
+        requestRenewalsFromWorkers();
+      }
       scheduleTimer(permits.getTimerDelayNanos(getLeadNanos(next)));
     }
     if (head != null) {
       head.refill(headCapacity);
     }
     return isStarved;
+  }
+
+  /** The workers may still reach the limit's leader. A new queue first awaits its own answer. */
+  private void requestRenewalsFromWorkers() {
+    long nowNanos = leadership.getContext().loop().getNanoTime();
+    if (nowNanos - lastNoticeNanos >= PermitClient.REPORT_PERIOD_NANOS) {
+      lastNoticeNanos = nowNanos;
+      for (HeldPermits held : usedPermits) {
+        if (held.assignment != null) {
+          AssignmentTable.sendNotice(held.assignment, TaskNotice.Kind.KIND_PERMITS_UNRENEWED);
+        }
+      }
+    }
   }
 
   /** Returns how long before the start time of a permit {@code waiter} may get its task. */
@@ -246,7 +276,7 @@ final class LimitQueue {
   private void dropWaiters() {
     Stream.concat(
             waiters.values().stream().filter(waiter -> waiter.heldPermits == null),
-            holders.values().stream())
+            usedPermits.stream().map(held -> held.waiter).filter(Objects::nonNull))
         .toList()
         .forEach(waiter -> requireNonNull(waiter.queue).dropWaiter(waiter));
   }
@@ -318,8 +348,8 @@ final class LimitQueue {
     if (permit.hasExpiresAtNanos()) {
       dispatcher.startTask(waiter, permit);
     } else {
-      waiter.heldPermits = new HeldPermits(permit);
-      holders.put(waiter.heldPermits, waiter);
+      waiter.heldPermits = new HeldPermits(permit, waiter);
+      usedPermits.add(waiter.heldPermits);
       dispatcher.continueWithPermits(waiter);
     }
   }

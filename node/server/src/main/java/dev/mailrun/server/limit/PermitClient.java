@@ -29,7 +29,7 @@ public final class PermitClient {
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final long REPORT_PERIOD_NANOS = SECONDS.toNanos(1);
+  public static final long REPORT_PERIOD_NANOS = SECONDS.toNanos(1);
 
   /** One permit of a rate limit. */
   record Window(long startNanos, long expiryNanos, long validityNanos, StepLimit limit) {

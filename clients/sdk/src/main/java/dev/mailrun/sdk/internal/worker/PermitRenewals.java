@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * The permits of concurrency limits that a worker renews itself. The leader of a run normally does
- * that, but an attempt goes on while its run has none.
+ * that, but an attempt goes on while its run has none, or one that cannot reach the limit.
  */
 final class PermitRenewals {
   private PermitRenewals() {}

@@ -344,6 +344,7 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
             reclaimer.onLeadershipStarted(session, notice, List.copyOf(unfinishedTasks));
         case KIND_LEADER_CHANGED -> task.ifPresent(this::beginReclaim);
         case KIND_LEADER_ISOLATED -> task.ifPresent(this::onLeaderIsolated);
+        case KIND_PERMITS_UNRENEWED -> task.ifPresent(reclaimer::renewPermits);
         case KIND_RUN_CLOSED -> task.ifPresent(this::end);
         case KIND_CANCELLATION_REQUESTED ->
             task.ifPresent(held -> held.handler.requestCancellation());

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the leader for tasks whose node has stopped leading, has disconnected, or is silent or
  * isolated. One task of each partition probes its replicas, and the others follow to the node that
  * answers as leader. A new leader to which this worker is attached announces itself, and waits for
- * a report. Until a task is reclaimed, its concurrency permits are renewed from here.
+ * a report. Until a task is reclaimed, and while its node cannot reach their limit, its concurrency
+ * permits are renewed from here.
  */
 final class TaskReclaimer {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -55,6 +56,11 @@ final class TaskReclaimer {
 
   /** Each task, with the sessions that have yet to answer for it. */
   private final Map<ActiveTask, Set<NodeSession>> tasks = new LinkedHashMap<>();
+
+  /**
+   * The tasks whose node cannot renew their permits, with the tick at which that notice expires.
+   */
+  private final Map<ActiveTask, Long> unrenewedTasks = new LinkedHashMap<>();
 
   private final LeaderAnnouncements announcements = new LeaderAnnouncements();
   private @Nullable RoutingTable table;
@@ -95,6 +101,11 @@ final class TaskReclaimer {
   void add(ActiveTask task) {
     tasks.computeIfAbsent(task, unused -> new HashSet<>());
     scheduleProbe(0);
+  }
+
+  /** Renews the permits of {@code task} until the next notice of its node is overdue. */
+  void renewPermits(ActiveTask task) {
+    unrenewedTasks.put(task, tickCount + 3 * TICKS_PER_RENEWAL);
   }
 
   void remove(ActiveTask task) {
@@ -147,13 +158,19 @@ final class TaskReclaimer {
 
   void onTick() {
     announcements.onTick(loop.getNanoTime());
-    if (++tickCount % TICKS_PER_RENEWAL == 0) {
+    unrenewedTasks
+        .entrySet()
+        .removeIf(entry -> entry.getKey().isFinished() || entry.getValue() <= tickCount);
+    // Half of the lease has passed by the time of a notice.
+    if (++tickCount % TICKS_PER_RENEWAL == 0 || !unrenewedTasks.isEmpty()) {
       listRenewals().forEach(this::sendRenewal);
     }
   }
 
   private List<Query> listRenewals() {
-    return PermitRenewals.createQueries(tasks.keySet(), tickCount);
+    Set<ActiveTask> renewedTasks = new LinkedHashSet<>(tasks.keySet());
+    renewedTasks.addAll(unrenewedTasks.keySet());
+    return PermitRenewals.createQueries(renewedTasks, tickCount);
   }
 
   /** Any replica may be the leader, and the others refuse the query. */
