@@ -136,7 +136,7 @@ class ScenarioTest {
 
   @Test
   @ExpectedToFail(
-      reason = "journal/seeds-of-the-release.md#open-failures",
+      reason = "journal/bugs/k74-erasure-breaks-backup-chain.md",
       messagePattern = "could not continue from its parent")
   void backupContinuesFromItsParentAfterAnErasureDuringItsOutage() {
     Simulation.run(Scenario.BACKED_UP_ERASURE, 44_000_228, null);

@@ -220,10 +220,14 @@ final class ContinuousBackupScenario {
     checkErasedRows(rows);
     BackupName name = backup.getName();
     // A nearly full disk shortens the journal.
-    if (backup.getManifest().getPartitionsList().stream()
-            .anyMatch(cut -> cut.getUnchainedSlotCount() > 0)
+    int unchainedCount =
+        backup.getManifest().getPartitionsList().stream()
+            .mapToInt(cut -> cut.getUnchainedSlotCount())
+            .sum();
+    if (unchainedCount > 0
         && !simulation.faults.collectCounters().containsKey("faults." + FaultKind.FULL_DISK)) {
-      throw new Violation("backup", name + " could not continue from its parent");
+      throw new Violation(
+          "backup", name + " could not continue from its parent in " + unchainedCount + " slots");
     }
     Set<String> runIds = listRunIds(rows);
     // Half the retention is a margin for log time, which trails true time.

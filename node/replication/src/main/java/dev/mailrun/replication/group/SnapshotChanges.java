@@ -102,10 +102,6 @@ final class SnapshotChanges {
     return copiedEndSlot == slots.endSlot() && deferredSlots.isEmpty();
   }
 
-  boolean hasQueuedChanges() {
-    return !queuedBatches.isEmpty();
-  }
-
   boolean isComplete() {
     return areAllSlotsCopied() && queuedBatches.isEmpty();
   }

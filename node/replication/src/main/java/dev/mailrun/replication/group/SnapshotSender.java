@@ -339,7 +339,7 @@ public final class SnapshotSender {
       idleReader = null;
       List<SlotRange> slots = ranges;
       // The queue can hold earlier changes of a deferred slot, which must precede its deletion.
-      boolean readsRows = !(isCopyingDeferredSlots() && requireNonNull(changes).hasQueuedChanges());
+      boolean readsRows = !isCopyingDeferredSlots() || getBufferedBytes() == 0;
       if (reader != null
           && readsRows
           && isCopyingDeferredSlots()

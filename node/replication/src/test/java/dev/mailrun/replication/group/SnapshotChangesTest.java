@@ -61,7 +61,7 @@ class SnapshotChangesTest {
     var changes = new SnapshotChanges(ReplicationSettings.TINY, state, random.nextInt(8 << 20));
     while (!changes.areAllSlotsCopied()) {
       List<SlotRange> ranges = changes.beginRange();
-      while (changes.isCopyingDeferredSlots() && changes.hasQueuedChanges()) {
+      while (changes.isCopyingDeferredSlots() && changes.getSizeBytes() > 0) {
         applyChanges(changes.takeChanges(), receiver);
       }
       for (SlotRange range : ranges) {

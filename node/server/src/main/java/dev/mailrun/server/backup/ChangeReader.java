@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -67,9 +68,14 @@ final class ChangeReader {
           int startIndex = row.getPositionsList().indexOf(startPosition);
           boolean hasStart = startIndex >= 0 && row.getLogTimes(startIndex) == startLogTime;
           long lastPosition = row.getPositionsList().getLast();
-          for (int slot = firstSlot; slot < Math.min(row.getEndSlot(), slots.endSlot()); slot++) {
-            if (hasStart
-                || (reachedPositions[slot] > 0 && reachedPositions[slot] >= row.getPositions(0))) {
+          Set<Integer> redactedSlots = Set.copyOf(row.getRedaction().getSlotsList());
+          for (int slot = firstSlot;
+              slot < Math.min(ChangeJournal.getEndSlot(row), slots.endSlot());
+              slot++) {
+            if (!redactedSlots.contains(slot)
+                && (hasStart
+                    || (reachedPositions[slot] > 0
+                        && reachedPositions[slot] >= row.getPositions(0)))) {
               reachedPositions[slot] = lastPosition;
             }
           }
@@ -90,7 +96,7 @@ final class ChangeReader {
         new SlotRange(slots.firstSlot(), range.endSlot()),
         startPosition + 1,
         (_, firstSlot, row) -> {
-          if (row.getEndSlot() <= range.firstSlot() || firstSlot >= endSlot[0]) {
+          if (ChangeJournal.getEndSlot(row) <= range.firstSlot() || firstSlot >= endSlot[0]) {
             return false;
           }
           for (ByteString listed : row.getKeysList()) {

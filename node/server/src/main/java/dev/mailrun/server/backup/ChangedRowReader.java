@@ -39,11 +39,7 @@ final class ChangedRowReader {
   /** Returns the present value of the next key, or its deletion. */
   Mutation readRow() {
     byte formatId = changedKeys.getFirst()[0];
-    Table table =
-        ChangeJournal.RUN_TABLES.stream()
-            .filter(candidate -> candidate.getFormatId() == formatId)
-            .findFirst()
-            .orElseThrow();
+    Table table = ChangeJournal.decodeTable(formatId);
     Iterator<byte @Nullable []> buffer = buffersByTable.get(table);
     if (buffer == null || !buffer.hasNext()) {
       List<byte[]> keys =

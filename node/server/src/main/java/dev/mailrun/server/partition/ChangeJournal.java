@@ -96,6 +96,21 @@ public final class ChangeJournal {
         .array();
   }
 
+  /**
+   * Returns the table of an element of {@code ChangeRow.keys} that starts with {@code formatId}.
+   */
+  public static Table decodeTable(byte formatId) {
+    return RUN_TABLES.stream()
+        .filter(table -> table.getFormatId() == formatId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the end of the slots whose changes {@code row} lists. */
+  public static int getEndSlot(ChangeRow row) {
+    return row.hasRedaction() ? row.getRedaction().getEndSlot() : row.getEndSlot();
+  }
+
   /** Returns the key of the row of the checkpoint that ends at {@code position}. */
   public static byte[] encodeRowKey(int firstSlot, long position) {
     return ByteBuffer.allocate(RunKeys.SLOT_BYTES + Long.BYTES)

@@ -1,5 +1,7 @@
 package dev.mailrun.server.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -7,12 +9,15 @@ import dev.mailrun.engine.format.PartitionMetadata;
 import dev.mailrun.engine.store.SortedMapStore;
 import dev.mailrun.engine.store.Table;
 import dev.mailrun.engine.store.WriteBatch;
+import dev.mailrun.protocol.Keys;
 import dev.mailrun.protocol.SlotRange;
 import dev.mailrun.protocol.Slots;
 import dev.mailrun.server.partition.ChangeJournal;
+import dev.mailrun.server.partition.KeyNameDeletion;
 import dev.mailrun.server.partition.StoredPartition;
 import dev.mailrun.server.partition.format.ChangeRow;
 import dev.mailrun.server.partition.format.DependencyMetadata;
+import dev.mailrun.storage.MemoryStateStore;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -87,6 +92,43 @@ final class ChangeReaderTest {
 
     assertThat(listCoveredSlots(SLOTS, createState(4, 40), 7)).isEmpty();
     assertThat(listCoveredSlots(SLOTS, createState(5, 50), 7)).hasSize(4);
+  }
+
+  @Test
+  void scrubBreaksTheChainOnlyOfASlotWhoseKeyNameItRemoves() {
+    var items = new WriteBatch();
+    items.put(Table.OVERFLOW, encodeReferenceKey(1, "kept"), new byte[1]);
+    items.delete(Table.OVERFLOW, encodeReferenceKey(2, "erased"));
+    ChangeRow.Builder row = ChangeRow.newBuilder().setEndSlot(SLOTS.endSlot());
+    row.addPositions(3).addLogTimes(30).addPositions(5).addLogTimes(50);
+    items
+        .getMutations()
+        .forEach(item -> row.addKeys(ByteString.copyFrom(ChangeJournal.encodeChangedKey(item))));
+    byte[] rowKey = ChangeJournal.encodeRowKey(0, 5);
+    items.put(Table.BACKUP_CHANGES, rowKey, row.build().toByteArray());
+    putRow(SLOTS, 5, 7);
+
+    try (var node = new MemoryStateStore()) {
+      node.write(items);
+      assertThat(new KeyNameDeletion(node).executePage(1 << 20)).isTrue();
+      var redacted = new WriteBatch();
+      redacted.put(
+          Table.BACKUP_CHANGES, rowKey, requireNonNull(node.get(Table.BACKUP_CHANGES, rowKey)));
+      store.write(redacted);
+    }
+
+    assertThat(store.get(Table.BACKUP_CHANGES, rowKey))
+        .asString(ISO_8859_1)
+        .doesNotContain("erased");
+    assertThat(listCoveredSlots(SLOTS, createState(3, 30), 7)).containsExactly(0, 1, 3);
+    assertThat(new ChangeReader(SLOTS, createState(3, 30)).collectKeys(store, SLOTS, 100).keys())
+        .anyMatch(key -> new String(key, ISO_8859_1).contains("kept"));
+  }
+
+  private static byte[] encodeReferenceKey(int slot, String keyName) {
+    return ByteString.copyFrom(Slots.encodeKeyPrefix(slot))
+        .concat(ByteString.copyFromUtf8(Keys.REFERENCE_PREFIX + keyName))
+        .toByteArray();
   }
 
   /** Each slot has one changed key. */
