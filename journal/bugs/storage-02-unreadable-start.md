@@ -19,4 +19,6 @@ as corrupt, or deletes the single file after `format`, so that all replicas are 
 
 **Test:** `DamageRecoveryTest`, and `CorruptStoreTest.replacesAnUnreadableStoreOnlyWhileAllOtherReplicasAreIntact` on real processes.
 
+With EIO injected into the first sector of the WAL, `lock`, `format`, `membership`, `admission`, the state file and a table file of RocksDB, a real node served again at its second start each time.
+
 **Cost:** One stop for each unreadable file. The seed request `list_replicas` is new; a node of 0.4.0 refuses it, and the file is then kept.
