@@ -31,6 +31,9 @@ against 8 to 29 s in most others. I could not read their traces, so the share of
 | `kill-all`, `kill-two`, `empty-disk`, `corrupt-disk`, `drop-connections`, `pause-worker` | 0.5 | One decision of a storm took 1,131 ms, 6 s after a node had started empty |
 | `rebalance`, `rolling-deploy`, `kill-leader`, `stop-all-workers`, `kill-several-workers`, `kill-worker-each-second` | 0.5 | 55 handlers, up to 7.6 s. Those that I read were in the last fault, in which both workers were often down or cold |
 | `--regions`, `cut-zone` twice | 0.3 | Return p99 283 ms |
+| `cut-zone` twice, 12 s apart, with the later changes of leadership | 0.6 | Return p99 101 ms |
+
+In the last run, every send of over 100 ms in a return began in its first second, in which the requests that the cut had held arrive at once and the catch-up begins. The transfers of leadership did not show.
 
 ## Why a region's return cannot meet 150 ms
 
