@@ -23,7 +23,8 @@ the settings, which would make an operator's change conflict during a bulk erasu
 **Cost.** One erasure makes every node rewrite its files, instead of the replicas of one partition. That is at most once in half
 an `erasure-timeout` (12 hours), and nothing new where all nodes have all partitions, or a few dozen runs are erased in that time.
 While erasures go on, each round of the controller changes the cluster map and adds one log entry to each partition. The other
-partitions' nodes need the controller to learn of the erasure.
+partitions' nodes need the controller to learn of the erasure. A scrub can delete rows of the backups' change journal, so the
+slots of any node may then be copied in full.
 
 **Tests.** `ErasureTest.erasureOfARunWithoutLinksRequiresAScrubOfAllPartitions` and
 `laterErasureRequiresAnotherScrubAlthoughThePolicyLacksTheFirst`, `ScrubNumberTest`.

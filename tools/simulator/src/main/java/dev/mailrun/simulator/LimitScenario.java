@@ -328,6 +328,11 @@ final class LimitScenario {
     if (!backup.isEmpty()) {
       completeRestoredRuns(backup);
     }
+    // With a small queue capacity, these limits take turns.
+    for (int index = 0; index < RUN_COUNT; index++) {
+      startRun("own-" + index, Kind.OWN_LIMIT);
+    }
+    waitUntilRunsClose(simulation.cluster, operator);
   }
 
   /** Kills or freezes all workers. Frozen ones wake with the permits that they had. */

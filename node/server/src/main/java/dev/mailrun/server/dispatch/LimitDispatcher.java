@@ -101,7 +101,7 @@ final class LimitDispatcher {
     String name = run.getIndexEntries().getQueueName();
     if (canActivateQueue(name)) {
       LimitQueue queue = activateQueue(name);
-      queue.addRun(QueuedRun.of(run));
+      queue.getHead().addRun(QueuedRun.of(run));
       PermitRequest request = getRequest(run);
       queue.recordValue(run, request, 0);
       if (request.getLimitsCount() > 1) {
@@ -310,7 +310,10 @@ final class LimitDispatcher {
   /** Yields the {@link ExcludedRuns} again. */
   void rescanRuns() {
     hasUnknownQueues = true;
-    activeQueues.forEach(LimitQueue::rescanIndex);
+    for (LimitQueue queue : activeQueues) {
+      queue.getHead().rescanIndex();
+      requestPoll(queue);
+    }
   }
 
   boolean hasWorker(String workflow) {

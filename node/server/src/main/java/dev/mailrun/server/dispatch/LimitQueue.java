@@ -142,13 +142,9 @@ final class LimitQueue {
             >= LimitDispatcher.DISCOVERY_PERIOD_NANOS;
   }
 
-  void addRun(QueuedRun entry) {
-    requireNonNull(head).addRun(entry);
-  }
-
-  void rescanIndex() {
-    requireNonNull(head).rescanIndex();
-    requestPoll();
+  /** The queue must be active. */
+  QueueHead getHead() {
+    return requireNonNull(head);
   }
 
   private NavigableSet<QueuedRun> getUnloadedRuns() {
