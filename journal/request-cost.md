@@ -66,7 +66,9 @@ Counts, listings and listings of a rare status gave 55, 88 and 25 ms. **The chan
 | `mailrun resume` of 1,000 runs with 9,000 entries | 29 s | 0.13 s |
 | 1,000 commits of 4,000 markers, on cold nodes with heaps of 768 MB | 6.9 s | 2.8 s; 1.5 s |
 
-The main job is unchanged. Three saturated one-core nodes acknowledged 7,192 sends a second without the [window of records](bugs/large-records-exhaust-heap.md) and 7,233 with it, in one run each.
+Three saturated one-core nodes acknowledged 7,192 sends a second without the [window of records](bugs/large-records-exhaust-heap.md) and 7,233 with it, in one run each.
+A storm of 150,000 timeouts on them was recorded in 8.5 s without it and in 10.2 s with it, also in one run each, on different cores of the shared machine.
+I expect that to be noise, since 512 loads a turn are far above that rate, but have not shown it.
 
 ## What remains
 
