@@ -74,8 +74,9 @@ final class ClockPoller {
 
   private boolean isOwnTick(ClockMembers members, int periodTicks) {
     long rank = members.otherNodeIds().stream().filter(id -> id < selfNodeId).count();
-    return (rank + tickCount) % Math.ceilDiv(members.getCount() * periodTicks, POLLERS_PER_PERIOD)
-        == 0;
+    int cycleTicks = Math.ceilDiv(members.getCount() * periodTicks, POLLERS_PER_PERIOD);
+    // Nodes that start together have equal tick counts, so their turns must span the whole cycle.
+    return (rank * Math.ceilDiv(cycleTicks, members.getCount()) + tickCount) % cycleTicks == 0;
   }
 
   void onResult(int pollerId) {

@@ -1,36 +1,41 @@
 package dev.mailrun.cluster.time;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.cluster.time.ClockSimulation.Node;
 import java.util.Comparator;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster in which a node needs much longer than one poll to connect to a majority. */
 class ClockPollerTest {
   private static final int NODE_COUNT = 500;
 
-  private final ClockSimulation cluster = new ClockSimulation(NODE_COUNT, 1);
+  private ClockSimulation cluster;
 
-  @BeforeEach
-  void startNodes() {
-    cluster.handshakeNanos = ofMillis(20).toNanos();
+  private void startNodes(int nodeCount) {
+    cluster = new ClockSimulation(nodeCount, 1);
+    cluster.handshakeNanos = ofSeconds(10).toNanos() / nodeCount;
     cluster.groupSize = 10;
     cluster.nodes.forEach(Node::start);
     cluster.advance(ofSeconds(15));
   }
 
-  @Test
-  void coldStartEstablishesTimeWithFewConnections() {
+  @ParameterizedTest
+  @ValueSource(ints = {200, 700, 1_000})
+  void coldStartEstablishesTimeWithFewConnections(int nodeCount) {
+    startNodes(nodeCount);
+    cluster.advance(ofSeconds(5));
+
     cluster.nodes.forEach(Node::assertAvailable);
-    assertThat(countConnections()).isLessThan(60 * NODE_COUNT);
+    assertThat(countConnections()).isLessThan(60L * nodeCount);
   }
 
   @Test
   void deadPollerIsReplacedWithFewConnections() {
+    startNodes(NODE_COUNT);
     Node poller = findBusiestNode();
     long earlierCount = countConnections();
 
@@ -44,6 +49,8 @@ class ClockPollerTest {
 
   @Test
   void pollerSendsOnlyItsPollsAndResults() {
+    startNodes(NODE_COUNT);
+
     assertThat(findBusiestNode().sentCount).isBetween(4L * NODE_COUNT, 5L * NODE_COUNT);
   }
 
