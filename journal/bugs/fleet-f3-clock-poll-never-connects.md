@@ -25,7 +25,7 @@ at a time (`ConnectQueue`), since a connection that is not established in 2 s is
 A wrong step: at first a node that yielded kept its open poll, whose results then stopped the other poller too.
 
 **My fix broke clusters of over 500 nodes.** It lengthened the cycle of turns beyond the number of ranks, so 1,000 nodes that started together had no poller for eight minutes.
-The test had 1,000 nodes when it failed without the fix, and I reduced it to 500 before I saw it pass. The run on 1,000 nodes found that, at a cost of about 130 core-hours. The turns now span the cycle.
+The test had 1,000 nodes when it failed without the fix, and I reduced it to 500 before I saw it pass. The run on 1,000 nodes found that, at a cost of about 120 core-hours. The turns now span the cycle.
 
 Not built: a tree of pollers, which would spare one node 2,000 handshakes but adds each level's round trip to the interval.
 
