@@ -155,6 +155,9 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Twelve nodes under the target load](fleet-load.md)
 - [The peak day on 48 machines, and where the time goes](peak-day.md)
 - [A thousand nodes](thousand-nodes.md)
+- [The brief's load on many machines, with 0.5.0](fleet-0.5.0.md)
+- [Charging requests by their cost](request-cost.md)
+- [A window for paced tasks](task-window.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
 - [Timing against 0.1.0](timing-against-0.1.0.md)
@@ -174,6 +177,7 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Rewriting the manual](manual.md)
 - [Past runs that the manual used to describe](figures-from-the-manual.md)
 - [Fault tests on real processes](fault-tests.md)
+- [The time limits that the fault runner meets](fault-runner-limits.md)
 - [Check of handler fixes against the release](handler-fault-check.md)
 - [What the code assumes of its libraries](library-audit.md)
 - [The new-user trial](new-user-trial.md)

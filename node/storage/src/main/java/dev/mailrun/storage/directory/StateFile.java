@@ -103,8 +103,7 @@ public final class StateFile {
       }
     } catch (FailedReadException e) {
       LOG.error(
-          "The state file {} may be the only evidence of a restored disk, so the start ends",
-          path);
+          "The state file {} may be the only evidence of a restored disk, so the start ends", path);
       throw e;
     } catch (UncheckedIOException e) {
       LOG.warn("Cannot read the state file {}: {}", path, e.getMessage());
