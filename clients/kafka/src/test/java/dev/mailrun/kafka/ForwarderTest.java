@@ -65,6 +65,9 @@ class ForwarderTest {
   private int unansweredCount;
   private boolean checksPredecessors = true;
 
+  /** Names that are closed even for a request whose only sends with them are duplicates. */
+  private Set<String> initiallyClosedNames = Set.of();
+
   /**
    * The partition with the runs named "down..." never answers. It also has the holders of the keys
    * named "key-down...".
@@ -81,7 +84,7 @@ class ForwarderTest {
 
     private List<CommandResult> applySends(List<Command> sends) {
       List<CommandResult> results = new ArrayList<>();
-      Set<String> closedNames = new HashSet<>();
+      Set<String> closedNames = new HashSet<>(initiallyClosedNames);
       boolean isStopped = false;
       for (Command send : sends) {
         results.add(
@@ -415,6 +418,19 @@ class ForwarderTest {
 
     assertThat(mailboxes.get("run")).containsExactly(1, 2, 3);
     assertThat(deadLetters).hasSize(1);
+  }
+
+  @Test
+  void aDuplicateWhoseNameHasClosedBlocksNoLaterRecord() {
+    new Instance().readEvents(List.of("payment/0"));
+    advanceMillis(100);
+    initiallyClosedNames = Set.of("payment");
+
+    new Instance().readEvents(List.of("payment/0", "scan/1", "payment/0", "scan/2"));
+    advanceMillis(100);
+
+    assertThat(mailboxes.get("run")).containsExactly(0, 1, 2);
+    assertThat(deadLetters).isEmpty();
   }
 
   @Test

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster in which a node needs much longer than one poll to connect to a majority. */
 class ClockPollerTest {
-  private static final int NODE_COUNT = 500;
+  private static final int NODE_COUNT = 1_000;
 
   private ClockSimulation cluster;
 
@@ -27,7 +27,6 @@ class ClockPollerTest {
   @ValueSource(ints = {200, 700, 1_000})
   void coldStartEstablishesTimeWithFewConnections(int nodeCount) {
     startNodes(nodeCount);
-    cluster.advance(ofSeconds(5));
 
     cluster.nodes.forEach(Node::assertAvailable);
     assertThat(countConnections()).isLessThan(60L * nodeCount);
@@ -58,7 +57,7 @@ class ClockPollerTest {
   private Node findBusiestNode() {
     cluster.advance(ofSeconds(15));
     cluster.nodes.forEach(node -> node.sentCount = 0);
-    cluster.advance(ofSeconds(5));
+    cluster.advance(ofSeconds(10));
     return cluster.nodes.stream()
         .max(Comparator.comparingLong(node -> node.sentCount))
         .orElseThrow();

@@ -110,9 +110,8 @@ class CommitLimitTest {
 
   @Test
   void fastNodeMayQueueTheCommitsOfFourPeriods() {
-    CommitLimit limit = createFullLimit(6 * QUEUED_COUNT);
-
-    assertThat(limit.canStartTask(QUEUED_COUNT)).isTrue();
+    assertThat(createFullLimit(6 * QUEUED_COUNT).canStartTask(QUEUED_COUNT)).isTrue();
+    assertThat(createFullLimit(4 * QUEUED_COUNT).canStartTask(QUEUED_COUNT)).isFalse();
   }
 
   @Test

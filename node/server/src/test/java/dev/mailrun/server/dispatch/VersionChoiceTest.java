@@ -25,6 +25,7 @@ import dev.mailrun.protocol.VersionRules;
 import dev.mailrun.protocol.WorkerHello;
 import dev.mailrun.server.partition.LeaderHarness;
 import dev.mailrun.server.partition.TestWorker;
+import dev.mailrun.testing.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -274,6 +275,21 @@ class VersionChoiceTest {
     loseTaskInStep(createDeclaringHello());
 
     assertThat(passChange()).as("the version after the lost step").isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/declared-changes.md#histories-that-cannot-be-told-apart",
+      messagePattern = "version after the lost step.*actual:\\s+1\\s")
+  void lostTaskOfRelease040DoesNotRelyOnACallOfAnotherRun() {
+    WorkerHello.Builder hello = TestWorker.createHello("old").setProtocolVersion(4);
+    loseTask(
+        hello, addMarker(CommitTask.newBuilder(), 1).setComplete(Payload.getDefaultInstance()));
+    harness.submit(createStart("later"));
+
+    loseTask(hello, null);
+
+    assertThat(passChange()).as("the version after the lost step").isIn(0, PARKED);
   }
 
   @Test

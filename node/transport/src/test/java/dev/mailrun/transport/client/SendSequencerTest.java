@@ -17,6 +17,7 @@ import dev.mailrun.protocol.Request;
 import dev.mailrun.protocol.Response;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.SendEvent;
+import dev.mailrun.testing.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -452,6 +453,21 @@ class SendSequencerTest {
     assertThat(results)
         .containsExactly(RESULT_CODE_UNKNOWN, RESULT_CODE_UNAVAILABLE, RESULT_CODE_UNAVAILABLE);
     assertThat(leader.requests).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/ordered-sends.md#three-holes-in-that-design",
+      messagePattern = "results after 2 s")
+  void sendInDoubtToAnAbsentRunEndsWithinTheFailoverLimit() {
+    leader.answerWith(RESULT_CODE_UNKNOWN);
+    cluster.getNode(2).answerWith(ResultCode.RESULT_CODE_RUN_NOT_FOUND);
+
+    submitSends("absent", 0, 1);
+    cluster.advanceMillis(2_000);
+
+    assertThat(cluster.getNode(2).requests).isNotEmpty();
+    assertThat(results).as("results after 2 s").hasSize(1);
   }
 
   @Test
