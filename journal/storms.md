@@ -94,6 +94,15 @@ A leader now applies two entries in a turn, within 100 ms. One would only stop t
 The lower rate gains little here, because the storm's expiries end after 2.7 s anyway. It bounds the queue for larger storms: about 400 tokens are in the log, which
 took these nodes 300 to 400 ms. A smaller bound would lower the live latency in proportion. It would also slow the backlog after an outage on cold nodes, which has only 5 s.
 
+**Goodput in an overload may have fallen.** Three nodes of two cores had a surge of `long` from 15,000 to 45,000 sends a second, with both builds side by side. The VM waited
+114 to 306 s for its host in each run, and a third run timed out. The builds also differ in admission and in the cost of commands, and I did not isolate the cause.
+
+| | ef7a4d81 | 09dc18cb |
+|---|---|---|
+| Acknowledged a second in the surge | 23,100; 23,500 | 20,300; 19,700 |
+| 5 to 10 s after it: ack p99, ms | 2,294; 651 | 573; 272 |
+| Refused in that time | 26,200; 0 | 0; 0 |
+
 Two guesses were wrong:
 
 - **A limit on the tokens of one turn regulates itself.** The queue was in the log, and turns stayed short. With six such nodes the p99 went only from 7.6 to 5.7 s.
