@@ -26,18 +26,11 @@ import org.slf4j.LoggerFactory;
 final class DamageRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(DamageRecovery.class);
 
-  /**
-   * The read that has stopped the node.
-   *
-   * @param isRedundant whether all other replicas were fit at the stop
-   */
-  private record RecordedRead(FailedRead read, boolean isRedundant) {}
-
   private final Path dataDirectory;
   private final List<Path> ownDirectories;
   private final StoreDirectory storeDirectory;
 
-  /** Names a read that has failed, in four lines: the components of a {@link RecordedRead}. */
+  /** Names a read that has failed, in three lines: the components of a {@link FailedRead}. */
   private final Path failedReadMarker;
 
   /** No file outside {@code dataDirectory} and {@code stateDirectories} is ever discarded. */
@@ -60,14 +53,14 @@ final class DamageRecovery {
    */
   @Nullable FailedReadException recoverUnreadableFile(BooleanSupplier probeRedundancy)
       throws IOException {
-    RecordedRead recorded = readMarker();
-    if (recorded == null || !recorded.read().failsAgain()) {
+    FailedRead recorded = readMarker();
+    if (recorded == null || !recorded.failsAgain()) {
       Files.deleteIfExists(failedReadMarker);
       return null;
     }
-    Path file = recorded.read().file();
+    Path file = recorded.file();
     String message = "cannot read " + file;
-    if (recorded.isRedundant() || probeRedundancy.getAsBoolean()) {
+    if (probeRedundancy.getAsBoolean()) {
       discardFile(file);
       return null;
     }
@@ -76,7 +69,7 @@ final class DamageRecovery {
             + " other voters, all of which are up to date",
         file);
     return storeDirectory.containsFile(file)
-        ? new FailedReadException(message, new IOException(message), recorded.read())
+        ? new FailedReadException(message, new IOException(message), recorded)
         : null;
   }
 
@@ -95,18 +88,16 @@ final class DamageRecovery {
     }
   }
 
-  private @Nullable RecordedRead readMarker() throws IOException {
+  private @Nullable FailedRead readMarker() throws IOException {
     List<String> lines =
         Files.exists(failedReadMarker) ? Files.readAllLines(failedReadMarker) : List.of();
     // A power loss or a full disk may have left the marker empty.
-    if (lines.size() != 4) {
+    if (lines.size() != 3) {
       return null;
     }
     Path file = normalizePath(dataDirectory.resolve(lines.get(0)));
     var read = new FailedRead(file, Long.parseLong(lines.get(1)), Long.parseLong(lines.get(2)));
-    return ownDirectories.stream().anyMatch(file::startsWith)
-        ? new RecordedRead(read, Boolean.parseBoolean(lines.get(3)))
-        : null;
+    return ownDirectories.stream().anyMatch(file::startsWith) ? read : null;
   }
 
   /** Tells the next start about the damaged data or the failed read that caused {@code failure}. */
@@ -117,25 +108,23 @@ final class DamageRecovery {
         if (read == null) {
           storeDirectory.markAsCorrupt(cause.toString());
         } else {
-          // Only ScrubService stops the node with such an exception.
-          recordFailedRead(read, /* isRedundant= */ true);
+          recordFailedRead(read);
         }
         return;
       } else if (cause instanceof FailedReadException readFailure) {
-        recordFailedRead(readFailure.getFailedRead(), /* isRedundant= */ false);
+        recordFailedRead(readFailure.getFailedRead());
         return;
       }
     }
   }
 
-  private void recordFailedRead(FailedRead read, boolean isRedundant) throws IOException {
+  private void recordFailedRead(FailedRead read) throws IOException {
     Files.write(
         failedReadMarker,
         List.of(
             dataDirectory.relativize(normalizePath(read.file())).toString(),
             Long.toString(read.offset()),
-            Long.toString(read.sizeBytes()),
-            Boolean.toString(isRedundant)));
+            Long.toString(read.sizeBytes())));
     LOG.error(
         "Start the node again. If {} is then still unreadable, and the other replicas are healthy,"
             + " the node is refilled",

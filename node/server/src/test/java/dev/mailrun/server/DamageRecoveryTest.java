@@ -50,12 +50,24 @@ final class DamageRecoveryTest {
 
     recovery.recordFailure(
         new CorruptionException("cannot read", new IOException(), new FailedRead(file, 0, 6)));
-    assertThat(recovery.recoverUnreadableFile(() -> false)).isNull();
+    assertThat(recovery.recoverUnreadableFile(() -> true)).isNull();
     stores.openStore(StoreSettings.DEFAULT).close();
 
     assertThat(Files.exists(file)).isEqualTo(!failsAgain);
     assertThat(stores.listCorruptStores()).hasSize(failsAgain ? 1 : 0);
     assertThat(dataDirectory.resolve("UNREADABLE")).doesNotExist();
+  }
+
+  @Test
+  void storeIsKeptIfOtherReplicasHaveFailedSinceTheNodeStoppedForIt() throws IOException {
+    Path file = Files.createDirectory(dataDirectory.resolve("store/probe"));
+    recovery.recordFailure(
+        new CorruptionException("cannot read", new IOException(), new FailedRead(file, 0, 6)));
+
+    assertThat(recovery.recoverUnreadableFile(() -> false)).isNotNull();
+    stores.openStore(StoreSettings.DEFAULT).close();
+
+    assertThat(stores.listCorruptStores()).isEmpty();
   }
 
   @Test
