@@ -41,6 +41,9 @@ The load was 1,200 `short` sends a second and a storm of 30,000. Each column is 
 
 ## Open
 
+- **The window may slow the backlog after an outage of all workers.** A cold worker on busy cores reports over 50 ms even without a queue, so its window stays at 16.
+  `verify faults --faults stop-all-workers` on eight cores of a busy machine failed with and without it, in one run each. With it and the changes for
+  [slow nodes](storms.md#slow-nodes), 6,258 timeouts broke P7, and no send was late. Without them 3,091 did, and 46,755 sends. A target of 250 ms was not tried.
 - A burst of *live* tasks has no window. Starting 24,000 runs at once made nodes time out one of those ten cold workers, and most of them in the run without the window.
 - A worker with over 100 nodes gets 16 tasks from each, which is as many as its credits allow.
 - A sidecar answers a probe without its host, so a Python worker is limited only by its pings.
