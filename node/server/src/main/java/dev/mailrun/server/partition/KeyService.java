@@ -160,13 +160,18 @@ final class KeyService extends DueIndexService {
       active.visitedBuckets.set(bucket);
       Map<Lane, List<KeyReceiver>> receiversByLane = new LinkedHashMap<>();
       for (KeyReceiver receiver : fanOut.listReceivers(bucket)) {
+        // The key stores a copy of an event for each subscriber that refuses it.
+        if (isFanOut(bucket, receiver) && !leadership.getReplica().hasDiskSpace()) {
+          deferBucket(active, bucket);
+          continue;
+        }
         var lane = new Lane(bucket, 1 + router.getPartitionIndex(receiver.getMember().getRunId()));
         receiversByLane.computeIfAbsent(lane, _ -> new ArrayList<>()).add(receiver);
       }
       receiversByLane.keySet().removeAll(active.lanes);
       receiversByLane.forEach(
           (lane, receivers) -> {
-            if (hasRoom(lane.group()) && !awaitsDiskSpace(bucket)) {
+            if (hasRoom(lane.group())) {
               new LaneAttempt(active, lane).sendDeliveries(fanOut, receivers);
             } else {
               deferBucket(active, bucket);
@@ -176,9 +181,9 @@ final class KeyService extends DueIndexService {
     releaseIfIdle(active);
   }
 
-  /** The key stores a copy of an event for each subscriber that refuses it. */
-  private boolean awaitsDiskSpace(int bucket) {
-    return KeyFanOut.isSubscriberBucket(bucket) && !leadership.getReplica().hasDiskSpace();
+  /** Excludes a new subscriber, whose handler blocks until it has the key's buffered events. */
+  private static boolean isFanOut(int bucket, KeyReceiver receiver) {
+    return KeyFanOut.isSubscriberBucket(bucket) && receiver.getPosition() >= receiver.getStart();
   }
 
   /** Other keys may hold the tokens, and the ends of their lanes do not wake this one. */
@@ -234,8 +239,10 @@ final class KeyService extends DueIndexService {
       receivers.sort(Comparator.comparingLong(KeyReceiver::getPosition));
       int firstSlot = leadership.getReplica().getSlots().firstSlot();
       while (deliveryCount < receivers.size() && tokenCount < MAX_TOKENS_PER_LANE) {
-        KeyDelivery delivery = fanOut.createDelivery(receivers.get(deliveryCount++));
-        Command command = leadership.getDependencies().addPosition(markFanOut(delivery), firstSlot);
+        KeyReceiver receiver = receivers.get(deliveryCount++);
+        KeyDelivery delivery = fanOut.createDelivery(receiver);
+        Command command =
+            leadership.getDependencies().addPosition(markFanOut(delivery, receiver), firstSlot);
         int eventCount = Math.max(1, command.getDeliverKeyEvents().getEventsCount());
         queue.chargeItems(eventCount);
         tokenCount +=
@@ -246,12 +253,12 @@ final class KeyService extends DueIndexService {
     }
 
     /** Lets the partition of a subscriber refuse the delivery while its disks are full. */
-    private Command markFanOut(KeyDelivery delivery) {
+    private Command markFanOut(KeyDelivery delivery, KeyReceiver receiver) {
       Command.Builder command = delivery.command().toBuilder();
       command
           .getDeliverKeyEventsBuilder()
           .setIsFanOut(
-              KeyFanOut.isSubscriberBucket(lane.bucket())
+              isFanOut(lane.bucket(), receiver)
                   && leadership.getEngine().getPolicy().getStateMachineVersion()
                       >= FAN_OUT_MARK_VERSION);
       return command.build();

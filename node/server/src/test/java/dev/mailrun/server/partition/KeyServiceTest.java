@@ -9,6 +9,8 @@ import dev.mailrun.protocol.KeyOperation;
 import dev.mailrun.protocol.KeyRouting;
 import dev.mailrun.protocol.Keys;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class KeyServiceTest {
   private static final String KEY = "vessel";
@@ -29,11 +31,12 @@ class KeyServiceTest {
     assertThat(harness.router.lastDelivery.getDeliverKeyEvents().getIsFanOut()).isTrue();
   }
 
-  @Test
-  void holderGetsItsBufferedEventsWithoutDiskSpace() {
+  @ParameterizedTest
+  @EnumSource(names = {"KEY_OPERATION_CLAIM", "KEY_OPERATION_SUBSCRIBE"})
+  void newMemberGetsItsBufferedEventsWithoutDiskSpace(KeyOperation operation) {
     queueEvent();
     harness.diskFull = true;
-    addMember(KeyOperation.KEY_OPERATION_CLAIM);
+    addMember(operation);
 
     assertThat(harness.router.deliveredRunIds).containsExactly("0/member");
     assertThat(harness.router.lastDelivery.getDeliverKeyEvents().getIsFanOut()).isFalse();
