@@ -21,12 +21,27 @@ final class ResultBudget {
     reservations.add(reservedBytes);
   }
 
-  /** Returns whether a reservation of {@code sizeBytes} leaves a share for other step names. */
-  boolean isWithinShare(long sizeBytes) {
+  /**
+   * Returns whether {@code reservation} may grow to {@code sizeBytes}, which must leave a share for
+   * other step names. Each of those counts with at most its own share of what larger ones leave,
+   * since the first step or parallel group of a name starts whatever its size.
+   */
+  boolean isWithinShare(LongSupplier reservation, long sizeBytes) {
+    long[] otherSizes =
+        reservations.stream()
+            .filter(other -> !other.equals(reservation))
+            .mapToLong(LongSupplier::getAsLong)
+            .sorted()
+            .toArray();
     long freeBytes = maxBytes;
-    for (LongSupplier reservation : reservations) {
-      freeBytes -= reservation.getAsLong();
+    for (int index = otherSizes.length - 1; index >= 0; index--) {
+      freeBytes -= Math.min(otherSizes[index], computeShareBytes(freeBytes));
     }
-    return sizeBytes <= HandlerScheduler.MAX_RESERVED_BYTES_PER_FREE_BYTE * freeBytes;
+    return sizeBytes <= computeShareBytes(freeBytes);
+  }
+
+  private static long computeShareBytes(long freeBytes) {
+    long ratio = HandlerScheduler.MAX_RESERVED_BYTES_PER_FREE_BYTE;
+    return freeBytes * ratio / (ratio + 1);
   }
 }

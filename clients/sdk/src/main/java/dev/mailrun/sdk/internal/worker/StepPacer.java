@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Paces the steps with one name, which need memory for their results, and CPU after they have
@@ -62,6 +63,7 @@ final class StepPacer {
 
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ResultSize resultSize = new ResultSize();
+  private final LongSupplier reservation = () -> runningCount.get() * getExpectedBytes();
   private volatile boolean isSizeKnown;
 
   /** The most steps of one group whose results may be large. It applies until the first result. */
@@ -89,7 +91,7 @@ final class StepPacer {
     this.isExecutorStalled =
         step.options().attemptTimeout() == null ? () -> false : isStepPoolStalled;
     recordGroup(List.of(step));
-    resultBudget.addReservation(() -> runningCount.get() * getExpectedBytes());
+    resultBudget.addReservation(reservation);
   }
 
   /** Call it before {@code group} asks to start. Any thread may call it. */
@@ -118,7 +120,7 @@ final class StepPacer {
     if ((isPaced || count * getCpuIntervalNanos() < PERIOD_NANOS)
         && (expectedBytes == 0
             || count == 0
-            || resultBudget.isWithinShare((count + 1) * expectedBytes))
+            || resultBudget.isWithinShare(reservation, (count + 1) * expectedBytes))
         && !isExecutorStalled.getAsBoolean()) {
       return true;
     }

@@ -12,6 +12,7 @@ import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepOptions;
 import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,6 +112,20 @@ final class StepPacerTest {
     pacer.recordGroup(List.of(STEP, export, export, export, export));
 
     assertThat(countStartsInTenMinutes(pacer)).isEqualTo(12);
+  }
+
+  @Test
+  void parallelGroupsAboveTheirShareLeaveMemoryForOtherNames() {
+    var budget = new ResultBudget(64 << 20);
+    StepPacer otherPacer = createTextPacer(budget);
+    for (int stepCount : List.of(40, 300)) {
+      StepPacer pacer = createTextPacer(budget);
+      pacer.recordGroup(
+          Collections.nCopies(stepCount, Step.of("track", String.class, context -> "")));
+      assertThat(countStartsInTenMinutes(pacer)).isOne();
+    }
+
+    assertThat(countStartsInTenMinutes(otherPacer)).isEqualTo(3);
   }
 
   @Test
