@@ -22,7 +22,7 @@ records its finished steps and unwinds. Replies that fill a commit are committed
 |---|---|
 | Charge the budget of the credits | Not built. One large run in a long step would stop all tasks |
 | No handler grows while the total is over the budget | Not built. All would stop halfway, and start again together |
-| **Only earlier large handlers count against each, and the first is exempt** | Chosen. As many finish as fit, and a run that is larger than the budget still executes |
+| **Only earlier large handlers count against each, and the first is exempt** | Chosen. As many finish as fit, and a run that is larger than the budget still executes. [Later](small-handlers-starve-large-one.md) the first that does not fit became exempt |
 | A refused task that comes back executes until it is refused again | The first version. Only 218 of the 250 loops completed in 75 s, since Python kept encoding states in vain. The worker now remembers the size |
 
 **Tests.** `ThreadedWorkerTest.handlerThatAccumulatesTooMuchBesideAnEarlierOneIsReleased`, `handlerThatIsRefusedMemoryRecordsItsStepAndContinuesLater` and `repliesThatFillACommitAreCommittedBeforeTheNext`.

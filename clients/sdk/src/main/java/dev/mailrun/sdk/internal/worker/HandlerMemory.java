@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what handlers accumulate beyond their delivered tasks: pages, outcomes, committed entries,
@@ -13,7 +14,8 @@ import java.util.SequencedMap;
  *
  * <p>Each handler may take an even share of the budget. Larger ones are ordered by when they
  * exceeded it, and only earlier ones count against each, so they cannot block each other. The first
- * may have any size, and counts against none.
+ * that does not fit is exempt: it may have any size, and counts against none, until it fits or
+ * ends.
  */
 final class HandlerMemory {
   private final long maxBytes;
@@ -27,6 +29,7 @@ final class HandlerMemory {
 
   private final int maxRefusedCount;
   private long totalBytes;
+  private @Nullable ActiveTask exemptTask;
 
   HandlerMemory(long maxBytes, int handlerCount) {
     this.maxRefusedCount = handlerCount;
@@ -50,9 +53,14 @@ final class HandlerMemory {
     List<ActiveTask> admitted = new ArrayList<>();
     long usedBytes = 0;
     for (Map.Entry<ActiveTask, Long> entry : sizesByTask.entrySet()) {
-      usedBytes += admitted.isEmpty() ? 0 : entry.getValue();
-      if (admitted.isEmpty() || leavesShare(entry.getValue(), usedBytes)) {
-        admitted.add(entry.getKey());
+      ActiveTask task = entry.getKey();
+      boolean isWithinShare = leavesShare(entry.getValue(), usedBytes + entry.getValue());
+      if (exemptTask == null || task.equals(exemptTask)) {
+        exemptTask = isWithinShare ? null : task;
+      }
+      usedBytes += task.equals(exemptTask) ? 0 : entry.getValue();
+      if (isWithinShare || task.equals(exemptTask)) {
+        admitted.add(task);
       }
     }
     return admitted;
@@ -79,5 +87,8 @@ final class HandlerMemory {
   synchronized void release(ActiveTask task) {
     Long sizeBytes = sizesByTask.remove(task);
     totalBytes -= sizeBytes == null ? 0 : sizeBytes;
+    if (task.equals(exemptTask)) {
+      exemptTask = null;
+    }
   }
 }

@@ -481,6 +481,35 @@ final class ThreadedWorkerTest {
     assertThat(holderCount).hasValue(2);
   }
 
+  @Test
+  void handlerAboveTheMemoryBudgetExecutesBesideAnEarlierOneThatFits() {
+    var holderCount = new AtomicInteger();
+    var end = new CountDownLatch(1);
+    harness.setLimits(100, 1 << 20, 0);
+    harness.deploy(
+        (context, unused) ->
+            ((ForeignContext) context)
+                .callHolding(
+                    holderCount.get() == 0 ? 100_000 : 2 << 20,
+                    () ->
+                        context.step(
+                            "hold",
+                            Boolean.class,
+                            step ->
+                                holderCount.incrementAndGet() > 0
+                                    && end.await(1, TimeUnit.MINUTES))));
+    harness.submitStart("small", null);
+    harness.waitUntil(() -> holderCount.get() == 1);
+
+    harness.submitStart("large", null);
+    harness.waitUntil(() -> hasReleasedIdleTask() || holderCount.get() == 2);
+    int concurrentCount = holderCount.get();
+    end.countDown();
+
+    assertThat(concurrentCount).isEqualTo(2);
+    harness.waitUntil(() -> areCompleted(List.of("small", "large")));
+  }
+
   private boolean hasReleasedIdleTask() {
     return harness.getFrames().stream().anyMatch(frame -> frame.getIdleReleasedTasksCount() > 0);
   }
