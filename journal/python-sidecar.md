@@ -42,7 +42,7 @@ While one thread holds the interpreter's lock, the sidecar is healthy and Python
 |---|---|---|
 | Which tasks leave | A handler's thread in the sidecar gives up its wait | It can be blocked in a write to the full pipe, and its channel has an invocation outstanding |
 | | The unread bytes of the pipe | Python's reader takes the first frame without the lock, so that frame looks read |
-| | **Handlers start only after the answer to a ping. While one is 0.5 s overdue, the loop releases each task without an unrecorded step** | Chosen. Most such tasks are still queued, so the existing release applies. An executing one loses its right to start a step by one atomic operation |
+| | **Handlers start only after the answer to a ping. While one is 0.5 s overdue, the loop releases each task without an unrecorded step** | Chosen. Most such tasks are still queued, so the existing release applies. Executing ones left too at first, which [spread the stall](bugs/stalling-handler-spreads-to-all-workers.md) |
 | A host that stalls again and again, or a handler that holds the lock itself | Always release | It would never execute, even as the only worker |
 | | Keep the tasks if the node has no other worker | Two such workers would pass them back and forth |
 | | **A task that comes back at the same position stays** | Chosen. No other worker could execute it |

@@ -64,9 +64,10 @@ final class HandlerGate {
 
   /** Unwinds the handler instead if the task is known to be lost, or a step must wait. */
   void enterStep(List<Step<?>> group) {
-    if (owner == null || !owner.isOwned() || !owner.admitStep(group) || !owner.tryStartStep()) {
+    if (owner == null || !owner.isOwned() || !owner.admitStep(group)) {
       throw releaseTask();
     }
+    owner.onStepStart();
     inStep = true;
   }
 

@@ -51,10 +51,8 @@ public interface TaskOwner {
    */
   default void setWithdrawal(List<Command> commits) {}
 
-  /** Called when the admitted step starts. It must not if the result is false. */
-  default boolean tryStartStep() {
-    return true;
-  }
+  /** Called when the admitted step starts. */
+  default void onStepStart() {}
 
   /**
    * Returns false if the handler may not hold {@code heldBytes} beside its history. It then

@@ -14,7 +14,6 @@ import dev.mailrun.sdk.internal.replay.TaskOwner;
 import dev.mailrun.sdk.workflow.Step;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +61,6 @@ final class ActiveTask implements TaskOwner {
     }
   }
 
-  private enum StepState {
-    COMMITTED,
-    UNCOMMITTED,
-    FORBIDDEN
-  }
-
   /** What a task needs of its worker. The methods are called on the handler's thread. */
   interface Host {
     boolean isStopping();
@@ -110,7 +103,7 @@ final class ActiveTask implements TaskOwner {
   private long largeOutcomeBytes;
   private boolean hasSentFailure;
   private boolean hasUsedPermit;
-  private final AtomicReference<StepState> stepState = new AtomicReference<>(StepState.COMMITTED);
+  private volatile boolean hasUncommittedStep;
   private volatile boolean mustYieldHandler;
 
   /** Written by the handler's thread, and published with its decision. */
@@ -247,20 +240,12 @@ final class ActiveTask implements TaskOwner {
   }
 
   boolean mayHaveUncommittedStep() {
-    StepState current = stepState.get();
-    return current == StepState.UNCOMMITTED
-        || (current == StepState.COMMITTED && hasUnrecordedWork());
-  }
-
-  /** Keeps an executing handler from starting a step, unless it has started or announced one. */
-  boolean tryForbidSteps() {
-    return !handler.hasAnnouncedStep()
-        && stepState.compareAndSet(StepState.COMMITTED, StepState.FORBIDDEN);
+    return hasUncommittedStep || hasUnrecordedWork();
   }
 
   /** Call it when all commands of the handler's last decision are applied. */
   void markStepsCommitted(long nowNanos) {
-    stepState.set(StepState.COMMITTED);
+    hasUncommittedStep = false;
     if (firstCommitNanos.isEmpty()) {
       firstCommitNanos = OptionalLong.of(nowNanos);
     }
@@ -442,16 +427,12 @@ final class ActiveTask implements TaskOwner {
   }
 
   @Override
-  public boolean tryStartStep() {
-    if (stepState.compareAndExchange(StepState.COMMITTED, StepState.UNCOMMITTED)
-        == StepState.FORBIDDEN) {
-      return false;
-    }
+  public void onStepStart() {
+    hasUncommittedStep = true;
     withdrawal = List.of();
     runningPacer = admittingPacer;
     admittingPacer = null;
     stepStartCpuNanos = runningPacer == null ? -1 : runningPacer.beginMeasurement();
-    return true;
   }
 
   @Override

@@ -218,14 +218,10 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
       scheduler.listOverdueAnnouncedTasks(loop.getNanoTime()).forEach(this::withdrawAnnouncement);
       return;
     }
+    // An executing handler stays: it may be the cause, and would stall the next worker too.
     for (ActiveTask task : List.copyOf(unfinishedTasks)) {
-      if (!mustLeaveHost(task) || releaseIfIdle(task)) {
-        continue;
-      }
-      if (task.getState() == State.QUEUED) {
+      if (mustLeaveHost(task) && !releaseIfIdle(task) && task.getState() == State.QUEUED) {
         withdrawAnnouncement(task);
-      } else if (task.getState() == State.EXECUTING && task.tryForbidSteps()) {
-        release(task);
       }
     }
   }

@@ -576,7 +576,7 @@ class CreditTest {
   }
 
   @Test
-  void handlerThatAStallInterruptsIsReleasedAndStartsNoStep() {
+  void executingHandlerStaysWithAStalledHost() {
     List<Runnable> pings = new ArrayList<>();
     var stepCount = new AtomicInteger();
     List<Runnable> executions =
@@ -590,8 +590,8 @@ class CreditTest {
     loop.advance(MILLISECONDS.toNanos(1_500));
     executions.removeFirst().run();
 
-    assertThat(nodes.getFirst().idleReleaseCount).isOne();
-    assertThat(stepCount).hasValue(0);
+    assertThat(nodes.getFirst().idleReleaseCount).isZero();
+    assertThat(stepCount).hasValue(1);
   }
 
   @Test
