@@ -201,4 +201,5 @@ b9cf1b6:journal/reproductions/NAME.py` prints one. [`reproductions/`](reproducti
 - [Fuzzing the engine](engine-fuzzer.md)
 - [Review of the tests and promises that 0.5.0 changed](review-of-changed-tests-0.5.0.md)
 - [Review of the tests that the work on speed changed](review-of-changed-tests-speed.md)
+- [Review of the tests that the work on limits changed](review-of-changed-tests-limits.md)
 - [One workload for features together](combined-workload.md)
