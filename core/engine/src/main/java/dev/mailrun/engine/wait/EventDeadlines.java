@@ -8,6 +8,7 @@ import dev.mailrun.engine.format.StoredEventDeadlinesOrBuilder;
 import dev.mailrun.engine.mailbox.Mailbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.protocol.WaitEntryOrBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -189,6 +190,25 @@ public final class EventDeadlines {
     if (closesAt != Long.MIN_VALUE && closesAt != Long.MAX_VALUE) {
       wait.setDeadline(closesAt).setEndsAtClose(true);
     }
+  }
+
+  /**
+   * Returns whether {@code wait} of a held run has its deadline from {@link #limitWait}, and all of
+   * its names had closed before the hold. {@link #closeDueNames} does not change the result.
+   */
+  static boolean isEndedByClosing(Run run, WaitEntryOrBuilder wait, LogContext context) {
+    if (!wait.getEndsAtClose() || !context.rules().recordsClosings()) {
+      return false;
+    }
+    // Each name of such a wait is closed or has a deadline.
+    long closedThrough = getClosedThrough(run.record, context);
+    for (EventDeadline deadline : getDeadlines(run)) {
+      if (deadline.getClosesAt() > closedThrough
+          && wait.getNamesList().contains(deadline.getName())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

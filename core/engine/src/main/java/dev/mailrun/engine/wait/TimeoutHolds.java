@@ -19,7 +19,8 @@ import java.util.List;
 /**
  * An operator's hold on the timeouts of a cluster or of one run. A held wait keeps its deadline and
  * its TIMERS entry, but stays open, so any matching event wins. Sleeps, and thus the backoff of
- * steps, are never held, because no event can end them.
+ * steps, are never held, because no event can end them. Neither is a wait without a deadline of its
+ * own whose names had all closed before the hold.
  */
 public final class TimeoutHolds {
   /** The last tokens are kept at any age. */
@@ -30,7 +31,9 @@ public final class TimeoutHolds {
   private TimeoutHolds() {}
 
   static boolean isHeld(Run run, WaitEntryOrBuilder wait, LogContext context) {
-    return isRunHeld(run, context) && wait.getNamesCount() > 0;
+    return isRunHeld(run, context)
+        && wait.getNamesCount() > 0
+        && !EventDeadlines.isEndedByClosing(run, wait, context);
   }
 
   public static boolean isRunHeld(Run run, LogContext context) {

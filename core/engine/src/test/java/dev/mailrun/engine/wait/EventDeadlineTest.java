@@ -114,6 +114,29 @@ class EventDeadlineTest extends EngineTestBase {
     assertThat(sendAt(DEADLINE + 1, "change")).isEqualTo(RESULT_CODE_EVENT_CLOSED);
   }
 
+  private boolean isTimeoutHeld() {
+    return partition.<Boolean>callPinned(run.runId(), partition.engine::isTimeoutHeld);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdKeepsAWaitWithoutDeadlineOnlyWhileANameIsOpen(boolean isNameOpen) {
+    closeAt("first", DEADLINE);
+    closeAt("last", isNameOpen ? DEADLINE + 5 : DEADLINE);
+    closeAt("other", DEADLINE + 5);
+    run.openWait(createWait("first", "last"));
+    partition.now = DEADLINE;
+    partition.getRun("unrelated").expire();
+    holdCluster(true);
+    partition.now = DEADLINE + 10;
+
+    assertThat(isTimeoutHeld()).isEqualTo(isNameOpen);
+    run.expire();
+    assertThat(run.describe().hasOpenWait()).isEqualTo(isNameOpen);
+    assertThat(sendAt(DEADLINE + 10, "last"))
+        .isEqualTo(isNameOpen ? RESULT_CODE_ACCEPTED : RESULT_CODE_EVENT_CLOSED);
+  }
+
   @Test
   void heldNameStaysOpenAndDelaysNoSleep() {
     closeAt("change", DEADLINE);
