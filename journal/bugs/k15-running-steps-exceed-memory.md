@@ -32,7 +32,20 @@ quarter of the heap, with 1 MiB for a name that has no result yet. The rate for 
 
 Half of the heap was not tried, since 150 results had already failed. G1 gives such an array two regions, and the worker holds the value, its encoding and a decoded copy.
 
-**Cost.** Until the first step of a name has returned, a worker runs 192 of them for each GiB of heap, however long they last. Program A above needs a heap of 1.6 GiB, or a
+**A quarter was too much.** On more cores, more results are encoded at once, and a result of 1 MiB occupied about 6 MB of G1's regions in the sample below.
+CI then failed `ResourceLimitsTest.stepResultsThatExceedTheHeapOfAWorkerAreRecorded`, and `unreadEventsThatExceedTheHeapOfAWorkerAreRead`, whose worker also takes the runs that
+the first test leaves. Single runs of both with a heap of 128 MB, on six cores of a shared machine:
+
+| Budget | Steps at once | Result |
+|---|---|---|
+| A quarter | 24 | Out of memory |
+| An eighth | 12 | Done, with evacuation failures and two full collections, after which up to 86 MB were live |
+| A sixteenth | 6 | Done, without a full collection |
+
+The budget is now a sixteenth, like the reservations for results of known size, and like the steps that 0.4.0 started at once. A lock around the encoding
+would allow more steps, but one codec that blocks would stop all of them. It was not built. Fewer copies of a payload would also allow more.
+
+**Cost.** Until the first step of a name has returned, a worker runs 48 of them for each GiB of heap, however long they last. Program A above needs a heap of 6.3 GiB, or a
 result that is `void`, a primitive or an enum. 3,000 runs that waited behind such steps took 0.2 cores of the worker and of the node, since their tasks go back and forth.
 
 **Still open.** After 20 small results of the same name, the 300 large ones exhausted 512 MB, and the fix does not act on them. Reserving 1 MiB for every step with a string

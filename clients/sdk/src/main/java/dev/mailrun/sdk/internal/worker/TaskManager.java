@@ -102,7 +102,8 @@ final class TaskManager implements ActiveTask.Host, TaskReclaimer.Listener {
     long halfBudgetBytes = Math.ceilDiv(settings.maxTaskBytes(), 2);
     this.scheduler =
         new HandlerScheduler(settings.maxConcurrentTasks(), halfBudgetBytes, workflows.size());
-    this.resultBudget = new ResultBudget(2 * settings.maxTaskBytes());
+    // A result occupies several times its encoded size while it is encoded, sent and decoded.
+    this.resultBudget = new ResultBudget(halfBudgetBytes);
     this.handlerMemory = new HandlerMemory(settings.maxTaskBytes(), settings.maxConcurrentTasks());
     this.creditAllocator = new CreditAllocator(scheduler, workflowsByName);
     this.cache = new HandlerCache(settings.maxCachedHandlers(), halfBudgetBytes);

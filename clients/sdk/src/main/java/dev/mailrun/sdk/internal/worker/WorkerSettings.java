@@ -10,9 +10,9 @@ import java.util.Map;
  * @param seedAddresses client addresses, used until the cluster map names reachable nodes
  * @param accessToken empty if the cluster has no tokens
  * @param maxConcurrentTasks the number of handlers that execute at once
- * @param maxTaskBytes the serialized size of tasks and their results. Cached handlers take half as
- *     much again, what handlers accumulate as much, and the expected results of running steps twice
- *     as much
+ * @param maxTaskBytes the serialized size of tasks and their results. What handlers accumulate
+ *     takes as much again. Cached handlers, and the expected results of running steps, each take
+ *     half as much
  * @param maxCachedHandlers the number of suspended handlers of long runs that stay in memory
  * @param declaredChanges by workflow. One without an entry declares that it has no change
  */

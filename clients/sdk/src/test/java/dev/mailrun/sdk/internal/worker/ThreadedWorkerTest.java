@@ -268,17 +268,27 @@ final class ThreadedWorkerTest {
         .containsOnly(startedRunIds.getFirst());
   }
 
-  /** Two results of the largest size fit, so the third step is paced, and its handler replays. */
+  /** One result of the largest size fits. Its step ends after two paced handlers have unwound. */
   @Test
   void pacedStepStartsAlthoughItsReplayReadsTheHistory() {
-    var barrier = new CyclicBarrier(3);
+    var unwoundHandlers = new CountDownLatch(2);
     harness.setLimits(100, 4 << 20, 100);
     List<String> runIds = List.of("first", "second", "third");
     runIds.forEach(runId -> harness.submitStart(runId, null));
     harness.deploy(
         (context, unused) -> {
           IntStream.range(0, 70).forEach(index -> context.step("prepare", step -> {}));
-          return context.step("book", String.class, step -> "booking " + barrier.await());
+          try {
+            return context.step(
+                "book",
+                String.class,
+                step -> {
+                  unwoundHandlers.await();
+                  return "booking";
+                });
+          } finally {
+            unwoundHandlers.countDown();
+          }
         });
 
     harness.waitUntilIdle();
