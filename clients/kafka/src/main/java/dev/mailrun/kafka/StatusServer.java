@@ -11,9 +11,13 @@ import dev.mailrun.transport.netty.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves {@code /metrics} and {@code /health}. */
 final class StatusServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StatusServer.class);
+
   private final HttpServer server;
 
   StatusServer(String address, ConnectorMetrics metrics, Health health) throws IOException {
@@ -36,6 +40,7 @@ final class StatusServer implements AutoCloseable {
           }
         });
     server.start();
+    LOG.info("Serving /metrics and /health on port {}", server.getAddress().getPort());
   }
 
   private static void sendHealth(HttpExchange exchange, List<String> problems) throws IOException {

@@ -123,7 +123,7 @@ public final class ConnectorBenchmark implements Callable<Integer> {
     return targets;
   }
 
-  private Process startConnector(TestBroker broker, StatusClient status) throws IOException {
+  private Process startConnector(TestBroker broker, String metricsAddress) throws IOException {
     var builder =
         new ProcessBuilder(
             "taskset",
@@ -139,7 +139,7 @@ public final class ConnectorBenchmark implements Callable<Integer> {
             sendsToKeys ? "--key={key}" : "--run-id={key}",
             "--event-name={/type}",
             "--reference-id={/id}",
-            "--metrics-address=" + status.address());
+            "--metrics-address=" + metricsAddress);
     builder.environment().put("MAILRUN_JAVA_OPTS", javaOptions);
     return builder.inheritIO().start();
   }
@@ -154,9 +154,10 @@ public final class ConnectorBenchmark implements Callable<Integer> {
   }
 
   private String measureConnector(TestBroker broker) throws Exception {
-    var status = new StatusClient(TestProcess.findFreeAddress());
+    String metricsAddress = TestProcess.findFreeAddress();
+    var status = new StatusClient(() -> metricsAddress);
     List<Reading> readings = new ArrayList<>(List.of(new Reading(System.nanoTime() / 1e9, 0, 0)));
-    Process connector = startConnector(broker, status);
+    Process connector = startConnector(broker, metricsAddress);
     try {
       while (readings.getLast().recordCount() < recordCount) {
         Thread.sleep(250);

@@ -129,7 +129,6 @@ class ConnectorTest {
 
   private RunningConnector startConnector(List<String> jvmOptions, String options)
       throws Exception {
-    var status = new StatusClient(TestProcess.findFreeAddress());
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -141,11 +140,12 @@ class ConnectorTest {
                 "--group=" + topic,
                 "--reference-id={position}",
                 "--dead-letter-topic=" + deadLetterTopic,
-                "--metrics-address=" + status.address()));
+                "--metrics-address=127.0.0.1:0"));
     arguments.addAll(List.of(options.strip().split(" ")));
     Path logFile = directory.resolve(topic + "-" + processes.size() + ".log");
     processes.add(new TestProcess(logFile, jvmOptions, ConnectorMain.class, arguments));
-    return new RunningConnector(processes.getLast(), status);
+    return new RunningConnector(
+        processes.getLast(), StatusClient.createFromLog(processes.getLast()));
   }
 
   private String writeProperties(String text) throws Exception {

@@ -6,11 +6,28 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 
-/** Reads the metrics and the health of the connector at {@code address}. */
-record StatusClient(String address) {
+/** Reads the metrics and the health of a connector. */
+record StatusClient(AddressSource addressSource) {
+  interface AddressSource {
+    /** Returns null until the connector listens. */
+    String findAddress() throws IOException;
+  }
+
+  private static final Pattern PORT_MESSAGE = Pattern.compile("/health on port (\\d+)\\R");
   private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  /** Returns a client for {@code connector}, which listens on the port that its log names. */
+  static StatusClient createFromLog(TestProcess connector) {
+    return new StatusClient(
+        () -> {
+          Matcher matcher = PORT_MESSAGE.matcher(connector.readLogSinceRestart());
+          return matcher.find() ? "127.0.0.1:" + matcher.group(1) : null;
+        });
+  }
 
   /** Returns the status code and the body, or an empty string if nothing listens. */
   String readHealth() throws InterruptedException {
@@ -30,11 +47,15 @@ record StatusClient(String address) {
   }
 
   private String readPage(String path) throws InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + address + path))
-            .timeout(Duration.ofSeconds(30))
-            .build();
     try {
+      String address = addressSource.findAddress();
+      if (address == null) {
+        return "";
+      }
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://" + address + path))
+              .timeout(Duration.ofSeconds(30))
+              .build();
       HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
       return response.statusCode() + " " + response.body();
     } catch (IOException e) {

@@ -33,6 +33,9 @@ final class TestProcess implements AutoCloseable {
   private final ProcessBuilder builder;
   private Process process;
 
+  /** The length of the log at the last restart. */
+  private int logStartIndex;
+
   TestProcess(Path logFile, List<String> jvmOptions, Class<?> mainClass, List<String> arguments)
       throws IOException {
     this.logFile = logFile;
@@ -94,6 +97,7 @@ final class TestProcess implements AutoCloseable {
   /** Sends SIGKILL, and starts the process again. */
   void restart() throws IOException {
     close();
+    logStartIndex = readLog().length();
     process = builder.start();
   }
 
@@ -123,6 +127,10 @@ final class TestProcess implements AutoCloseable {
 
   String readLog() throws IOException {
     return Files.readString(logFile);
+  }
+
+  String readLogSinceRestart() throws IOException {
+    return readLog().substring(logStartIndex);
   }
 
   @Override
