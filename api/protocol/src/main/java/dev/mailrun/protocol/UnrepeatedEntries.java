@@ -93,6 +93,7 @@ public final class UnrepeatedEntries {
       VersionConstraints.Builder constraints, HistoryEntry entry, List<Long> eventSequences) {
     if (constraints.getUnrepeatedEntriesCount() > 0 && isOutcome(entry)) {
       removeOutcome(constraints, hashEntry(entry), hashOutcome(entry, eventSequences));
+      endUnmarkedCalls(constraints);
     } else if (mayChangePath(constraints, entry)) {
       constraints.clearReplayableCount();
     }
@@ -128,8 +129,8 @@ public final class UnrepeatedEntries {
   }
 
   /**
-   * Gives version 0 to the calls that precede the discarded marker of a change. Returns false if no
-   * entry precedes that marker, or if those calls already have version 0.
+   * Gives version 0, without a marker, to the calls of a change up to the next outcome. Returns
+   * false if no entry precedes its discarded marker, or if those calls already have version 0.
    */
   public static boolean allowUnmarkedCalls(
       VersionConstraints.Builder constraints, String changeId) {
@@ -140,6 +141,15 @@ public final class UnrepeatedEntries {
         .getUnrepeatedEntriesBuilder(findIndex(constraints, entry -> isMarkerOf(entry, changeId)))
         .setFollowsUnmarkedCalls(true);
     return true;
+  }
+
+  /** An entry that never recurs would otherwise extend the choice to the marker's iteration. */
+  private static void endUnmarkedCalls(VersionConstraints.Builder constraints) {
+    for (int index = 0; index < constraints.getUnrepeatedEntriesCount(); index++) {
+      if (constraints.getUnrepeatedEntries(index).getFollowsUnmarkedCalls()) {
+        constraints.getUnrepeatedEntriesBuilder(index).clearFollowsUnmarkedCalls();
+      }
+    }
   }
 
   public static boolean allowsUnmarkedCalls(

@@ -84,8 +84,9 @@ public final class VersionRules {
     if (UnrepeatedEntries.hasLaterMarker(constraints, changeId)) {
       return ("A reset has discarded version %d of change \"%s\", and the run has reached the call"
               + " without repeating the entries before that marker. Read them with 'mailrun history"
-              + " --reset N', and run 'mailrun resume --choose-version %s:VERSION'. Choose 0 if one"
-              + " is in the old branch, which then lasts up to the marker, and otherwise %d")
+              + " --reset N', and run 'mailrun resume --choose-version %s:VERSION'. Choose 0 if"
+              + " this call preceded the marker, and otherwise %d. In a loop, 0 applies only to this"
+              + " iteration")
           .formatted(version, changeId, changeId, version);
     }
     if (version > 0) {

@@ -51,6 +51,9 @@ public final class ArchivedRun {
     // A backup stores what a restored run depends on only in the record without the history.
     if (stored.record.hasRestored() && context.rules().constrainsVersions()) {
       opened.run.record.setRestored(stored.record.getRestored());
+      if (stored.record.hasBackupBuilds()) {
+        opened.run.record.setBackupBuilds(stored.record.getBackupBuilds());
+      }
     }
     opened.run.payloads.selectFormat(
         context.rules().usesSha256(), context.rules().storesCodecMarks());

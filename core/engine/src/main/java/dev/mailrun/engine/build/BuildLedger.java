@@ -10,6 +10,7 @@ import dev.mailrun.protocol.CommandBatch;
 import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.EarlierBuilds;
 import dev.mailrun.protocol.IndexTimeRange;
+import dev.mailrun.protocol.RunStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -265,12 +266,13 @@ public class BuildLedger {
   }
 
   /**
-   * Returns whether any build may have lost a task of the runnable run {@code record}. {@link
-   * RestoredVersions} answers for the builds of a backup's cluster.
+   * Returns whether any build may have lost a task of the runnable run {@code record}, also before
+   * a backup. {@link RestoredVersions} answers for the last builds of the backup's cluster.
    */
   public boolean mayHaveLostTask(RunRecord.Builder record) {
     long runnableSince = RunnableTime.getRunnableSince(record);
     return hasUnknownBuilds(runnableSince)
+        || record.getBackupBuildsOrBuilder().getLostBuildsCount() > 0
         || streamRecords(record.getWorkflow())
             .anyMatch(build -> build.getTaskLostAt() >= runnableSince);
   }
@@ -313,7 +315,12 @@ public class BuildLedger {
 
   /** Stores the builds that may have a task of a run, because a backup lacks the ledger. */
   public void exportRecord(RunRecord.Builder record) {
-    if (record.getFinalStatusValue() != 0 || record.hasOpenWait() || record.hasOpenDelivery()) {
+    // A reset returns such a run to the position of its lost task.
+    boolean hasFailedAfterLoss =
+        record.getFinalStatus() == RunStatus.RUN_STATUS_FAILED && record.getRunnableSince() != 0;
+    if ((record.getFinalStatusValue() != 0 && !hasFailedAfterLoss)
+        || record.hasOpenWait()
+        || record.hasOpenDelivery()) {
       return;
     }
     long runnableSince = RunnableTime.getRunnableSince(record);

@@ -86,8 +86,14 @@ public final class RestoredVersions {
     return known.build();
   }
 
-  /** A last build may have got the run again, and its own loss does not change its versions. */
+  /**
+   * A last build may have got the run again, and its own loss does not change its versions. The end
+   * of the restored state deletes the last builds, and the loss then counts as one in this cluster.
+   */
   private boolean hasDeparted(BuildRecord lost) {
+    if (!policy.getRestored()) {
+      return !lost.getBuildId().equals(current.getBuildId());
+    }
     return !sourceBuilds.isEmpty()
         && sourceBuilds.stream().noneMatch(last -> last.getBuildId().equals(lost.getBuildId()));
   }

@@ -34,7 +34,7 @@ public final class RunConstraints {
 
   /**
    * Answers a run that has parked at a call. If that precedes a discarded marker, version 0 lasts
-   * only up to the marker, so that each iteration of a loop can repeat its own branch.
+   * only for that call's iteration, so that each iteration of a loop can repeat its own branch.
    */
   public static void resolveVersion(RunRecord.Builder record, NamedNumber choice, long logTime) {
     if (choice.getNumber() != 0

@@ -2,6 +2,7 @@ package dev.mailrun.engine.deadletter;
 
 import static dev.mailrun.protocol.EventState.EVENT_STATE_FORWARDED;
 import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.mailrun.protocol.RunStatus.RUN_STATUS_FAILED;
 
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.format.PendingResend;
@@ -111,13 +112,22 @@ public final class ResendWatches {
   /** Returns whether the event of {@code lookup} is a dead letter, or can still become one. */
   public static boolean isUnresolved(Run target, FindReceiver lookup) {
     long sequence = lookup.getUnresolvedSequence();
-    if ((target.isClosed() && target.record.getDeadLetterCount() == 0 && !hasWatch(target))
+    // A reset makes events unread again, and the follow-up run has yet to get or refuse others.
+    boolean isFinal =
+        target.isClosed()
+            && (target.getStatus() != RUN_STATUS_FAILED || target.record.getHistoryPurged())
+            && target.record.getForwardingOrBuilder().getRemainingCount() == 0
+            && !target.record.hasReadSearch();
+    if ((isFinal && target.record.getDeadLetterCount() == 0 && !hasWatch(target))
         || !target.mailbox.hasEvent(sequence)) {
       return false;
     }
     StoredEvent event = target.mailbox.getEvent(sequence);
-    return lookup.getReferenceIdsList().stream().anyMatch(event.getReferenceId()::startsWith)
-        && (!target.isClosed()
+    // An erasure of either run replaces the key in its copy of a forwarded event's reference ID.
+    String storedId = Keys.parseReference(event.getReferenceId()).referenceId();
+    return lookup.getReferenceIdsList().stream()
+            .anyMatch(prefix -> storedId.startsWith(Keys.parseReference(prefix).referenceId()))
+        && (!isFinal
             || DeadLetters.isUnacknowledged(target, sequence, event)
             || event.getResend().hasPreviousWatchedSequence());
   }

@@ -89,6 +89,9 @@ public final class PriorStates {
 
   /** Precedes the close of a failed run, which ends its memberships and stops its children. */
   public static void recordFailure(Run run, LogContext context) {
+    if (context.rules().constrainsVersions()) {
+      run.record.setRecordsLostTask(true);
+    }
     if (run.record.getCompletedDeliveryCount() == 0 || !context.rules().preparesResets()) {
       return;
     }

@@ -21,6 +21,7 @@ import dev.mailrun.engine.format.RunRecord;
 import dev.mailrun.engine.outbox.Outbox;
 import dev.mailrun.engine.record.Run;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.IndexTimeRange;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.PriorState;
 import dev.mailrun.protocol.ResetRun;
@@ -45,6 +46,7 @@ final class ResetPlan {
 
   private @Nullable Withdrawal withdrawal;
   private boolean mayHaveLostStep;
+  private @Nullable IndexTimeRange unrecordedLossRange;
 
   private ResetPlan(HistoryTail tail, int position, @Nullable StepGroup group) throws Refusal {
     this.position = position;
@@ -62,6 +64,7 @@ final class ResetPlan {
     var tail = new HistoryTail(run.history);
     ResetPlan plan = planRequest(tail, request, context);
     plan.mayHaveLostStep = run.record.getRunnableSince() != 0;
+    plan.unrecordedLossRange = ResetVersions.findUnrecordedLossRange(run, tail, context);
     plan.withdrawal = Withdrawal.prepare(run, HistoryTail.MAX_ITEM_COUNT);
     if (plan.withdrawal == null) {
       throw new Refusal(
@@ -320,6 +323,11 @@ final class ResetPlan {
   /** Returns whether a lost task may have started a step after the last entry. */
   boolean mayHaveLostStep() {
     return mayHaveLostStep;
+  }
+
+  /** Returns the result of {@link ResetVersions#findUnrecordedLossRange}. */
+  @Nullable IndexTimeRange getUnrecordedLossRange() {
+    return unrecordedLossRange;
   }
 
   int getPosition() {

@@ -5,7 +5,9 @@ import static dev.mailrun.protocol.MarkerKind.MARKER_KIND_VERSION;
 import dev.mailrun.engine.build.RunConstraints;
 import dev.mailrun.engine.context.LogContext;
 import dev.mailrun.engine.record.Run;
+import dev.mailrun.engine.time.PartitionClock;
 import dev.mailrun.protocol.HistoryEntry;
+import dev.mailrun.protocol.IndexTimeRange;
 import dev.mailrun.protocol.MarkerEntry;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.RunStatus;
@@ -13,6 +15,7 @@ import dev.mailrun.protocol.UnrepeatedEntries;
 import dev.mailrun.protocol.VersionConstraints;
 import dev.mailrun.protocol.VersionRules;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a run on its branches across a reset. Even a failed attempt may have had its effect, which
@@ -64,6 +67,29 @@ final class ResetVersions {
     }
   }
 
+  /**
+   * Returns when a run that failed before version 5 may have lost a task after its last entry other
+   * than a marker. Returns null for a later failure, and if the failing commit had such an entry.
+   */
+  static @Nullable IndexTimeRange findUnrecordedLossRange(
+      Run run, HistoryTail tail, LogContext context) throws Refusal {
+    if (!context.rules().constrainsVersions() || run.record.getRecordsLostTask()) {
+      return null;
+    }
+    int position = tail.getLength() - 1;
+    while (tail.getEntry(position).hasMarker()) {
+      position--;
+    }
+    long startTime =
+        position < 0 ? run.record.getStartedAt() : tail.getEntry(position).getRecordedAt();
+    return startTime == run.record.getClosedAt()
+        ? null
+        : IndexTimeRange.newBuilder()
+            .setStartTime(PartitionClock.toIndexTime(run.record, startTime))
+            .setEndTime(PartitionClock.toIndexTime(run.record, run.record.getClosedAt()))
+            .build();
+  }
+
   /** Adds what {@code plan} discards to the constraints of the run. */
   static void recordReset(Run run, ResetPlan plan, ResetRun request, LogContext context) {
     if (!context.rules().constrainsVersions()) {
@@ -75,6 +101,11 @@ final class ResetVersions {
         ? !discarded.isEmpty()
         : plan.mayHaveLostStep() && !discarded.stream().allMatch(HistoryEntry::hasMarker)) {
       RunConstraints.discardLostTasks(constraints, run.record, context.now());
+    }
+    IndexTimeRange lossRange = plan.getUnrecordedLossRange();
+    if (lossRange != null) {
+      // The first constraints of the run are from this reset.
+      constraints.setLostTaskRange(lossRange);
     }
     if (discarded.stream().anyMatch(UnrepeatedEntries::isOperation)) {
       // Code without the call may have executed these entries in spite of an earlier choice.

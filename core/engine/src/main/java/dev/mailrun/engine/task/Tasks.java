@@ -247,14 +247,20 @@ public final class Tasks {
     PermitRequests.recordCommit(run, commit, context.now());
     if (commit.getStartsStep()) {
       run.record.getVersionConstraintsBuilder().setStepStarted(true);
-    } else if (endsGeneration && !commit.hasFail()) {
-      run.record.clearVersionConstraints();
     }
     long keptRunnableSince =
         commit.getFollowsLostTask() ? RunnableTime.getRunnableSince(run.record) : 0;
     endGeneration(run, commit, context);
-    if (!run.hasHandlerWork() || run.getTaskGeneration() != commit.getGeneration()) {
-      run.record.setRunnableSince(keptRunnableSince).clearBackupBuilds();
+    // A continueAsNew that delivers a cancellation stays in its generation.
+    boolean hasNewGeneration = run.getTaskGeneration() != commit.getGeneration();
+    if (hasNewGeneration || (run.isClosed() && !commit.hasFail())) {
+      run.record.clearVersionConstraints();
+    }
+    if (!run.hasHandlerWork() || hasNewGeneration) {
+      run.record.setRunnableSince(keptRunnableSince);
+      if (!commit.getFollowsLostTask()) {
+        run.record.clearBackupBuilds();
+      }
     }
     HistoryEntry resolved =
         lastEntryResolved ? run.history.getEntry(run.history.getLength() - 1, true) : null;

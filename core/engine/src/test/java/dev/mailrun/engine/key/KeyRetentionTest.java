@@ -28,6 +28,7 @@ import dev.mailrun.protocol.Queries;
 import dev.mailrun.protocol.Query;
 import dev.mailrun.protocol.ReplyState;
 import dev.mailrun.protocol.ResendDeadLetter;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.Slots;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,60 @@ class KeyRetentionTest extends KeyTestBase {
     followUp.acknowledge(1);
     passRetentions(3);
     assertThat(send("a", false)).isEqualTo("ACCEPTED second 1");
+  }
+
+  @Test
+  void erasureOfTheHolderKeepsTheReferenceIdOfAForwardedDeadLetter() {
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    holder.setUnreadEventPolicy("late-scans");
+    send("a", false);
+    holder.complete();
+    serveOutboxes();
+    partition.getRun(holder.describe().getFollowUpRunId()).complete();
+    Command.Builder erase = Command.newBuilder().setErase(EraseRun.getDefaultInstance());
+    assertThat(holder.apply(erase).getCode()).isEqualTo(RESULT_CODE_OK);
+    passRetentions(4);
+    startMember("second", KEY_OPERATION_CLAIM);
+
+    assertThat(send("a", false)).startsWith("DUPLICATE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceIdLastsWhileAClosedTargetCanStillCreateADeadLetter(boolean isReset) {
+    TestRun target = partition.startRun("target");
+    TestRun holder = startMember("first", KEY_OPERATION_CLAIM);
+    send("a", false);
+    holder.complete();
+    finish(holder);
+    resend(holder, 1, "target");
+    advanceTime(RETENTION_MILLIS - 1);
+    if (isReset) {
+      target.openWait(createWait("scan"));
+      target.send("end", "end");
+      target.openWait(createWait("end"));
+      target.fail();
+    } else {
+      target.setUnreadEventPolicy("late-scans");
+      target.complete();
+    }
+    // The check precedes the forwards of the target.
+    partition.now++;
+    holder.purge();
+    step(holder);
+    if (isReset) {
+      var reset = ResetRun.newBuilder().setPosition(0).setForce(true).setRequestToken(1);
+      assertThat(target.apply(Command.newBuilder().setReset(reset)).getCode())
+          .isEqualTo(RESULT_CODE_OK);
+      target.complete();
+    } else {
+      serveOutboxes();
+      partition.getRun(target.describe().getFollowUpRunId()).complete();
+    }
+    passRetentions(4);
+    startMember("second", KEY_OPERATION_CLAIM);
+
+    assertFirstHasEvent();
   }
 
   @Test

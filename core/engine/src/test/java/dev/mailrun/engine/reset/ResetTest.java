@@ -57,6 +57,8 @@ import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.RunDescription;
 import dev.mailrun.protocol.StartChildEntry;
 import dev.mailrun.protocol.StepEntry;
+import dev.mailrun.protocol.WaitEntry;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,6 +92,24 @@ class ResetTest extends EngineTestBase {
 
   private static ResetRun.Builder atPosition(int position) {
     return ResetRun.newBuilder().setPosition(position);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/step-with-many-attempts-cannot-be-reset.md",
+      messagePattern = "A reset reads at most")
+  void stepWithMoreAttemptsThanAResetReadsCanBeRepeated() {
+    HistoryEntry.Builder attempt = FAILED_STEP.toBuilder();
+    attempt.getStepBuilder().setWillRetry(true);
+    for (int count = 0; count < HistoryTail.MAX_ITEM_COUNT / 2 + 100; count++) {
+      run.commit(createCommit(attempt.build()));
+      run.openWait(WaitEntry.newBuilder().setTimeoutMs(0).setRetriedStep("book"));
+    }
+    failAtStep();
+
+    CommandResult result = reset(ResetRun.newBuilder());
+
+    assertThat(result.getCode()).as(result.getMessage()).isEqualTo(RESULT_CODE_OK);
   }
 
   private void failAtStep() {

@@ -23,6 +23,8 @@ import dev.mailrun.protocol.HistoryEntry;
 import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.StartChildEntry;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EarlierFailureResetTest {
   private final TestPartition partition = EarlierPartitions.createPartition(3);
@@ -58,6 +60,19 @@ class EarlierFailureResetTest {
     assertThat(switchVersionAndReset(1).getCode()).isEqualTo(RESULT_CODE_OK);
     assertThat(run.getEventStates()).containsExactly(EVENT_STATE_UNREAD, EVENT_STATE_UNREAD);
     assertThat(run.describe().getDeadLetterCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 10, true", "4, 0, false", "5, 10, false"})
+  void failureBeforeVersion5MayFollowALostTask(int version, int delayMillis, boolean expected) {
+    partition.setPolicy(PartitionEngine.DEFAULT_POLICY.toBuilder().setStateMachineVersion(version));
+    run.openWait(Commands.createWait().setTimeoutMs(0));
+    partition.now += delayMillis;
+    run.fail();
+
+    assertThat(switchVersionAndReset(1).getCode()).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(run.buildTask(0, 0).getVersionConstraints().hasLostTaskRange()).isEqualTo(expected);
   }
 
   @Test

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommitTask;
+import dev.mailrun.protocol.Failure;
 import dev.mailrun.protocol.KeyScheme;
 import dev.mailrun.protocol.MarkerKind;
+import dev.mailrun.protocol.ResetRun;
 import dev.mailrun.protocol.ResultCode;
 import dev.mailrun.protocol.ResumeRun;
 import dev.mailrun.protocol.SourceBuild;
@@ -96,6 +98,32 @@ class RestoredVersionChoiceTest {
     harness.changePolicy(policy -> policy.putChosenVersions(CHANGE_ID, 1));
 
     assertThat(passChange("other", 1)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"never, true", "before, false", "before, true", "after, false", "after, true"})
+  void lostTaskOutlastsAFailureAndTheEndOfTheRestoredState(String failureTime, boolean isEnded) {
+    harness.submit(createStart("run"));
+    loseTask("old");
+    awaitDeactivation();
+    if (failureTime.equals("before")) {
+      failRun();
+    } else {
+      loseTask("source");
+    }
+    restore(harness.listLastBuilds());
+    if (failureTime.equals("after")) {
+      failRun();
+    }
+    if (isEnded) {
+      harness.changePolicy(policy -> policy.clearRestored());
+    }
+    if (!failureTime.equals("never")) {
+      var reset = ResetRun.newBuilder().setPosition(0).setRequestToken(1);
+      harness.submit(Command.newBuilder().setRunId("run").setReset(reset).build());
+    }
+
+    assertThat(passChange("source", 1)).isZero();
   }
 
   @ParameterizedTest
@@ -263,6 +291,17 @@ class RestoredVersionChoiceTest {
     harness.dispatcher.detach(worker.session);
   }
 
+  private void failRun() {
+    var worker = new TestWorker(harness, "source", 1);
+    var commit =
+        CommitTask.newBuilder()
+            .setKeyScheme(KeyScheme.KEY_SCHEME_OCCURRENCE)
+            .setFail(Failure.newBuilder().setType("Invalid"));
+    worker.commit(createCommit(worker.takeTasksAfter(5_000).getFirst(), commit));
+    harness.advanceMillis(50);
+    harness.dispatcher.detach(worker.session);
+  }
+
   private void awaitDeactivation() {
     for (int millis = 0; millis < DEACTIVATION_MILLIS; millis += 500) {
       harness.getLeadership().getContext().turns().requestTurn();
@@ -288,7 +327,8 @@ class RestoredVersionChoiceTest {
   }
 
   private int commitVersion(TestWorker worker, Task task, int version) {
-    var result = worker.commit(createCommit(task, addVersion(CommitTask.newBuilder(), version)));
+    var commit = addVersion(CommitTask.newBuilder(), version).setGeneration(task.getGeneration());
+    var result = worker.commit(createCommit(task, commit));
     harness.advanceMillis(50);
     return result.get().getCode() == ResultCode.RESULT_CODE_OK ? version : PARKED;
   }

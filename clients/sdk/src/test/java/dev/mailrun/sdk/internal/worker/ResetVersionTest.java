@@ -4,6 +4,7 @@ import static dev.mailrun.protocol.ResultCode.RESULT_CODE_OK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.DeclaredChanges;
 import dev.mailrun.protocol.NamedNumber;
 import dev.mailrun.protocol.ResetRun;
@@ -14,6 +15,7 @@ import dev.mailrun.protocol.UnrepeatedEntries;
 import dev.mailrun.sdk.EventKey;
 import dev.mailrun.sdk.workflow.Loop;
 import dev.mailrun.sdk.workflow.Received;
+import dev.mailrun.sdk.workflow.RunCancelledException;
 import dev.mailrun.sdk.workflow.Step;
 import dev.mailrun.sdk.workflow.StepFailedException;
 import dev.mailrun.sdk.workflow.TerminalException;
@@ -21,6 +23,7 @@ import dev.mailrun.sdk.workflow.WaitOptions;
 import dev.mailrun.sdk.workflow.Workflow;
 import dev.mailrun.sdk.workflow.WorkflowContext;
 import dev.mailrun.sdk.workflow.WorkflowDefinition;
+import dev.mailrun.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -635,6 +638,129 @@ final class ResetVersionTest {
     resumeUnknownVersion("api", 1);
 
     assertThat(attempts).containsExactly("charge-1", "charge-1");
+  }
+
+  @Test
+  void chosenVersion0EndsWithItsIterationAlthoughAnEarlierStepNeverRecurs() {
+    Workflow<Integer, Integer> oldLoop = createLoopHandler(0, true);
+    Workflow<Integer, Integer> newLoop = createLoopHandler(1, true);
+    isOutage = false;
+    harness.run(prependStep(oldLoop));
+    harness.send(PAYMENT, "first");
+    isOutage = true;
+    harness.deploy(prependStep(newLoop));
+    harness.send(PAYMENT, "second");
+    isOutage = false;
+    harness.deploy(newLoop);
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+    resumeUnknownVersion("api", 0);
+    resumeUnknownVersion("api", 1);
+
+    assertThat(attempts).containsExactly("charge-0", "charge-1", "charge-0", "charge-1");
+  }
+
+  @Test
+  void continueAsNewThatDeliversACancellationKeepsTheDiscardedOperations() {
+    harness.run((context, unused) -> context.step("refund", String.class, step -> charge(0)));
+    harness.stopWorker();
+    Command.Builder reset = Command.newBuilder().setRunId(WorkerHarness.RUN_ID);
+    Command.Builder cancel = reset.clone();
+    reset.getResetBuilder().setRequestToken(1);
+    cancel.getCancelBuilder();
+    harness.update(node -> node.apply(reset.build()));
+    harness.update(node -> node.apply(cancel.build()));
+
+    harness.deploy(
+        (context, unused) -> {
+          try {
+            context.step("ship", step -> {});
+            context.continueAsNew(1);
+            return -1;
+          } catch (RunCancelledException e) {
+            return context.getVersion("api", 1);
+          }
+        });
+    harness.waitUntilIdle();
+
+    assertThat(harness.describe().getFailure().getType()).isEqualTo("VersionUnknown");
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/step-of-same-name-counts-as-repeated.md",
+      messagePattern = "status after the step of another path")
+  void stepOfTheSameNameOnAnotherPathDoesNotCountAsRepeated() {
+    for (int latestVersion : List.of(0, 1)) {
+      harness.deploy(
+          (context, unused) -> {
+            try {
+              context.step("reserve", step -> failIf(latestVersion == 1));
+            } catch (StepFailedException e) {
+              context.step("charge-0", step -> {});
+            }
+            int version = selectVersion(context, "api", latestVersion);
+            return context.step("charge-" + version, String.class, step -> charge(version));
+          });
+      if (latestVersion == 0) {
+        harness.submitStart(WorkerHarness.RUN_ID, null);
+        harness.waitUntilIdle();
+      }
+    }
+
+    harness.reset(ResetRun.newBuilder().setPosition(0).setForce(true));
+
+    assertThat(harness.describe().getStatus())
+        .as("the status after the step of another path")
+        .isEqualTo(RunStatus.RUN_STATUS_PARKED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/await-results-parks-reset-run.md",
+      messagePattern = "attempts after the reset")
+  void resetToBeforeAwaitResultsKeepsTheVersion() {
+    Workflow<Integer, String> parent =
+        (context, unused) -> {
+          context.awaitResults(
+              List.of(
+                  context.startChild("first", "child", 0, Integer.class),
+                  context.startChild("second", "child", 0, Integer.class)));
+          int version = context.getVersion("api", 1);
+          return context.step("charge", String.class, step -> charge(version));
+        };
+    Workflow<Integer, Integer> child =
+        (context, input) -> {
+          context.waitFor(PAYMENT);
+          return input;
+        };
+    harness.deployAll(
+        WorkflowDefinition.of(WorkerHarness.WORKFLOW, Integer.class, parent),
+        WorkflowDefinition.of("child", Integer.class, child));
+    harness.submitStart(WorkerHarness.RUN_ID, null);
+    harness.waitUntilIdle();
+    for (String childId : List.of("first", "second")) {
+      harness.submitSend(childId, PAYMENT, "paid");
+      harness.waitUntilIdle();
+    }
+    assertThat(attempts).containsExactly("charge-1");
+
+    harness.reset(ResetRun.newBuilder().setPosition(2).setForce(true));
+
+    assertThat(attempts).as("the attempts after the reset").containsExactly("charge-1", "charge-1");
+  }
+
+  private static void failIf(boolean condition) {
+    if (condition) {
+      throw new TerminalException("refused");
+    }
+  }
+
+  private static Workflow<Integer, Integer> prependStep(Workflow<Integer, Integer> handler) {
+    return (context, input) -> {
+      context.step("alert", step -> {});
+      return handler.run(context, input);
+    };
   }
 
   /** Code without the call executes the first iteration, and the second records version 1. */
