@@ -254,6 +254,17 @@ final class ClassShapeTest {
         .hasMessageContaining("contains null");
   }
 
+  @Test
+  void listInAValueClassHasTheDeclaredElements() {
+    assertRecordable(new WrappedLists());
+  }
+
+  @Test
+  void listInAValueClassRefusesNull() {
+    assertThatThrownBy(() -> Json.decodeText("{\"required\":[null]}", WrappedLists.class))
+        .hasMessageContaining("contains null");
+  }
+
   @Value
   static class Price {
     long netCents;

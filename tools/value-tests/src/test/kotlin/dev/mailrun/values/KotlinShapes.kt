@@ -87,3 +87,19 @@ data class RemarkGroups(
 ) {
   var drafts: List<OptionalText> = listOf(OptionalText(null))
 }
+
+@JvmInline value class OptionalTexts(val items: List<OptionalText>)
+
+@JvmInline value class RequiredTexts(val items: List<String>)
+
+@JvmInline value class NullableTexts(val items: List<String?>)
+
+@JvmInline value class NestedTexts(val texts: OptionalTexts)
+
+data class WrappedLists(
+  val optional: OptionalTexts = OptionalTexts(listOf(OptionalText("a"), OptionalText(null))),
+  val nested: NestedTexts = NestedTexts(OptionalTexts(listOf(OptionalText(null)))),
+  val boxed: List<OptionalTexts> = listOf(OptionalTexts(listOf(OptionalText(null)))),
+  val nullable: NullableTexts = NullableTexts(listOf(null)),
+  val required: RequiredTexts = RequiredTexts(listOf()),
+)

@@ -46,6 +46,9 @@ final class KotlinValueClass {
   /** Null unless the wrapped value is itself of an unboxed value class. */
   private final @Nullable KotlinValueClass wrappedClass;
 
+  /** The declared type of the wrapped value, if it has type arguments and is not unboxed. */
+  private final KotlinClass.@Nullable DeclaredType containerType;
+
   KotlinValueClass(Class<?> type) {
     this.type = type;
     this.field = InstanceFields.listDeclared(type).getFirst();
@@ -53,6 +56,10 @@ final class KotlinValueClass {
     this.wrappedClass =
         property != null && isUnboxed(property.type(), field.getType())
             ? new KotlinValueClass(Objects.requireNonNull(property.type().jvmClass()))
+            : null;
+    this.containerType =
+        property != null && wrappedClass == null && property.type().lastArgument() != null
+            ? property.type()
             : null;
     this.unsignedBitCount = BIT_COUNTS_BY_UNSIGNED_CLASS_NAME.getOrDefault(type.getName(), 0);
     try {
@@ -263,6 +270,14 @@ final class KotlinValueClass {
   private Object fromJsonValue(Object value) {
     if (isDuration()) {
       return parseDuration((Duration) value);
+    }
+    boolean hasValidElements =
+        containerType == null
+            || containerType.admitsValue(value)
+            || containerType.tryBoxNulls(value);
+    if (!hasValidElements) {
+      throw new IllegalArgumentException(
+          type.getName() + " contains null, and its Kotlin element type is not nullable");
     }
     Object unboxed =
         unsignedBitCount > 0
