@@ -51,11 +51,33 @@ class Surcharge:
     cents: int
 
 
+@dataclass
+class Parcel:
+    kind: Literal["parcel"]
+
+
+@dataclass
+class Box:
+    kind: Literal["box"]
+    items: "list[Pallet | Box | Parcel]"
+
+
+@dataclass
+class Pallet:
+    kind: Literal["pallet"]
+    items: "list[Pallet | Box | Parcel]"
+
+
 def decode_chain(value_type: Any, fields: dict[str, Any], leaf: dict[str, Any]) -> Any:
-    """Decodes `leaf` inside `DEPTH` objects with `fields`. It fails above `MAX_CALL_COUNT`."""
+    """Decodes `leaf` inside `DEPTH` objects with `fields`."""
     node = leaf
     for _ in range(DEPTH):
         node = {"left": node, **fields}
+    return decode_node(value_type, node)
+
+
+def decode_node(value_type: Any, node: dict[str, Any]) -> Any:
+    """Fails the test above `MAX_CALL_COUNT`."""
     call_count = 0
 
     def count_call(_frame: object, event: str, _argument: object) -> None:
@@ -99,3 +121,15 @@ def test_refuses_a_chain_with_a_malformed_leaf(
 ) -> None:
     with pytest.raises(PayloadDecodeError, match="fits no member"):
         decode_chain(value_type, fields, {"name": 1})
+
+
+def test_literals_exclude_members_without_a_search_for_dropped_fields() -> None:
+    items: list[dict[str, Any]] = [{"kind": "parcel", "note": ""}] * 500
+    for _ in range(DEPTH):
+        items = [{"kind": "box", "items": items}]
+
+    value = decode_node(Box, items[0])
+
+    for _ in range(DEPTH - 1):
+        (value,) = value.items
+    assert value == Box("box", [Parcel("parcel")] * 500)

@@ -28,10 +28,11 @@ def require_no_dropped_field(node: Any, selected_type: Any, member_types: tuple[
 
     A `Literal` field excludes a member only if the selected one declares that field too.
     """
+    other_types = _list_possible_members(node, selected_type, member_types)
+    if not other_types:
+        return
     selected = _compute_coverage(selected_type, node)
-    for member_type in member_types:
-        if member_type is selected_type:
-            continue
+    for member_type in other_types:
         other = _compute_coverage(member_type, node)
         dropped_paths = other.declared_paths & (selected.unknown_paths - selected.declared_paths)
         if dropped_paths and other.mismatched_literal_paths.isdisjoint(selected.declared_paths):
@@ -42,6 +43,21 @@ def require_no_dropped_field(node: Any, selected_type: Any, member_types: tuple[
             for segment in reversed(min(dropped_paths, key=str)):
                 error.prepend_path(segment)
             raise error
+
+
+def _list_possible_members(
+    node: Any, selected_type: Any, member_types: tuple[Any, ...]
+) -> list[Any]:
+    """Returns the other members that no `Literal` of `node` excludes. It reads no subtree."""
+    items = node.items() if type(node) is dict else ()
+    scalars = {name: item for name, item in items if type(item) not in (dict, list)}
+    declared_paths = _compute_coverage(selected_type, scalars).declared_paths
+    return [
+        member
+        for member in member_types
+        if member is not selected_type
+        and declared_paths.isdisjoint(_compute_coverage(member, scalars).mismatched_literal_paths)
+    ]
 
 
 def _compute_coverage(value_type: Any, node: Any) -> _Coverage:
