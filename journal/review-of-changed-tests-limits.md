@@ -1,6 +1,6 @@
 # Review of the tests that the work on time limits changed
 
-An independent checker, a model that wrote none of the changes, read every test, checker, scenario and mark that lost or changed a line between 2c9687ad and a10fc5dc,
+An independent checker, a model that wrote none of the changes, read every test, checker, scenario and mark that lost or changed a line between 2c9687ad and c6ff7cd0,
 the tests of 5c070bfd and c21ef990, and the changes of `docs/guarantees.md` since d1846202. It ran only the five test classes that it changed, and none on earlier code.
 Files that are not named here only follow a signature, lost a mark, or gained cases. No change hides a lost event or a wrong answer.
 
@@ -18,6 +18,9 @@ Files that are not named here only follow a signature, lost a mark, or gained ca
 
 `unreached-methods.txt` exempts the outbox's probes, which decide when a stuck delivery is read again. Only `OutboxServiceTest` reaches them reliably, without faults of nodes.
 A scenario with many large deliveries to unavailable partitions would end that. The other new line only formats a failure.
+
+`ThreadedWorkerTest.pacedStepStartsAlthoughItsReplayReadsTheHistory` (3677af7d) required a paced step to start beside two running ones. Memory now bounds steps and no longer paces them, so the test waits for
+the first result. After that, the steps would start even if their admission were lost during the read of the history. Only pacing by CPU time still depends on that admission, and this test does not reach it.
 
 ## Accepted
 
@@ -37,7 +40,9 @@ A scenario with many large deliveries to unavailable partitions would end that. 
 | `UploadWindowTest` | New, with both bounds on the window. It tests the class alone, and not its use by an export |
 | `backed-up-lost-exporter` | New. It fails unless it selects an exporter to kill and that very backup is restorable. It does not cover a loss amid increments, which still repeats the backup |
 | `test_steps.py` delays an invocation by 2 s in place of 30 | That still exceeds the attempt's timeout, and the whole delay now elapses |
-| `StepPacerTest`, `DamageRecoveryTest` | The moved cases have the same bounds |
+| `StepPacerTest`, `StoreDirectoryTest` | The moved cases have the same bounds |
+| `CreditTest.executingHandlerStaysWithAStalledHost` asserts the opposite of its predecessor | The earlier rule [stalled every worker](bugs/stalling-handler-spreads-to-all-workers.md). The other cases of a stalled host are unchanged |
+| `DamageRecoveryTest` replaces a store only with intact peers (6d386514) | The rule is safer, and the earlier input has a case that keeps the store |
 | `limit-regions`, `limit-outage`, `limits`, `version-choices`, `WorkerShareTest` | Stricter, or with further phases |
 
 ## Promises
