@@ -23,4 +23,4 @@ Every start that would discard an unreadable file asks the other voters. The mar
 
 ## Cost
 
-Peers of 0.4.0 cannot answer. Beside them, such a node keeps its store, and stops again after each verification until they are upgraded.
+Peers of 0.4.0 cannot answer. Beside them, such a node keeps its store until they are upgraded.

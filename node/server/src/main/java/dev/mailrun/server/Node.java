@@ -230,7 +230,8 @@ public final class Node {
             environment.loop(),
             storage.copier(),
             new ArchiveScrubber(storage.store(), environment.random().nextLong())::verifyBlocks,
-            new ScrubService.Redundancy(this::canGroupsSpareNode, this::countEarlierNodes),
+            new ScrubService.Redundancy(
+                this::canGroupsSpareNode, this::countEarlierNodes, member::probeRedundancy),
             environment.onFatalError());
     NodeMetrics metrics = partitions.getContext().metrics();
     metrics.addGauge(
@@ -242,6 +243,7 @@ public final class Node {
         "1 if an archive file is damaged, until the node stops for a refill",
         () -> scrubs.hasFoundDamage() ? 1 : 0);
     backups.setDamageListener(scrubs::reportDamage);
+    member.setDamageSource(scrubs::hasFoundDamage);
     scrubs.scheduleStep();
   }
 

@@ -34,8 +34,12 @@ final class ScrubService {
    *
    * @param canSpareNode whether its groups have enough other fit replicas
    * @param nodeIndex a small number that differs between the nodes of the cluster
+   * @param probePeers asks whether those are intact, as the next start does for a failed read
    */
-  record Redundancy(BooleanSupplier canSpareNode, IntSupplier nodeIndex) {}
+  record Redundancy(
+      BooleanSupplier canSpareNode,
+      IntSupplier nodeIndex,
+      Consumer<Consumer<Boolean>> probePeers) {}
 
   private final EventLoop loop;
   private final Executor executor;
@@ -113,10 +117,20 @@ final class ScrubService {
       return;
     }
     int count = redundancy.canSpareNode().getAsBoolean() ? redundantStepCount + 1 : 0;
-    if (count > MIN_REDUNDANT_STEPS + STEPS_PER_NODE * redundancy.nodeIndex().getAsInt()) {
+    if (count <= MIN_REDUNDANT_STEPS + STEPS_PER_NODE * redundancy.nodeIndex().getAsInt()) {
+      loop.schedule(STEP_NANOS, () -> stopWhenRedundant(damage, count));
+    } else if (damage.getFailedRead() == null) {
       onFatalError.accept(damage);
     } else {
-      loop.schedule(STEP_NANOS, () -> stopWhenRedundant(damage, count));
+      redundancy.probePeers().accept(areIntact -> onProbeResult(damage, areIntact));
+    }
+  }
+
+  private void onProbeResult(CorruptionException damage, boolean arePeersIntact) {
+    if (arePeersIntact && damage.equals(pendingDamage)) {
+      onFatalError.accept(damage);
+    } else {
+      stopWhenRedundant(damage, 0);
     }
   }
 }

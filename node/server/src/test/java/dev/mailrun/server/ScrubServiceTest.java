@@ -22,6 +22,7 @@ class ScrubServiceTest {
   private boolean isDamaged;
   private boolean failsToOpen;
   private boolean arePeersFit;
+  private boolean arePeersIntact = true;
 
   @Test
   void damagedNodesStopOneAtATimeAndOnlyWhileTheirPeersAreFit() {
@@ -79,13 +80,32 @@ class ScrubServiceTest {
     assertThat(stoppedIndexes).isEmpty();
   }
 
+  @Test
+  void failedReadStopsTheNodeOnlyOnceItsPeersAreIntact(@TempDir Path directory) {
+    arePeersFit = true;
+    arePeersIntact = false;
+    startService(0)
+        .reportDamage(
+            new FailedReadException(
+                    "cannot read", new IOException(), new FailedRead(directory, 0, 6))
+                .toDamage());
+    loop.advance(SECONDS.toNanos(600));
+    assertThat(stoppedIndexes).isEmpty();
+
+    arePeersIntact = true;
+    loop.advance(SECONDS.toNanos(60));
+
+    assertThat(stoppedIndexes).containsExactly(0);
+  }
+
   private ScrubService startService(int nodeIndex) {
     var service =
         new ScrubService(
             loop,
             loop,
             this::verifyBlocks,
-            new ScrubService.Redundancy(() -> arePeersFit, () -> nodeIndex),
+            new ScrubService.Redundancy(
+                () -> arePeersFit, () -> nodeIndex, onResult -> onResult.accept(arePeersIntact)),
             failure -> {
               assertThat(failure).isInstanceOf(CorruptionException.class);
               stoppedIndexes.add(nodeIndex);

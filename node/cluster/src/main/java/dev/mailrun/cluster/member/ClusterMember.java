@@ -45,6 +45,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class ClusterMember {
   private final ConnectionMessenger messenger;
   private final SeedClient seedClient;
   private final Joiner joiner;
+  private BooleanSupplier hasDamage = () -> false;
   private final List<Consumer<ClusterMap>> mapListeners = new ArrayList<>();
   private LoadSource loadSource = _ -> 0;
   private ClientProber clientProber = (_, _) -> () -> {};
@@ -281,9 +283,14 @@ public final class ClusterMember {
     return joined == null ? List.of() : joined.listReplicas();
   }
 
+  /** While {@code source} returns true, the node reports no replica as intact. */
+  public void setDamageSource(BooleanSupplier source) {
+    hasDamage = source;
+  }
+
   private List<IntactReplica> listIntactReplicas() {
     ReplicaManager replicas = findReplicas();
-    if (replicas == null || !isReady()) {
+    if (replicas == null || !isReady() || hasDamage.getAsBoolean()) {
       return List.of();
     }
     return listReplicas().stream()

@@ -135,6 +135,20 @@ class FormationTest {
   }
 
   @Test
+  void peerWithKnownDamageMakesNoNodeRedundant() {
+    var cluster = MemberCluster.form(1, 3, 1);
+    List<Boolean> verdicts = new ArrayList<>();
+    cluster.getNode(0).member.probeRedundancy(verdicts::add);
+    cluster.runSeconds(1);
+
+    cluster.getNode(2).member.setDamageSource(() -> true);
+    cluster.getNode(0).member.probeRedundancy(verdicts::add);
+    cluster.runSeconds(1);
+
+    assertThat(verdicts).containsExactly(true, false);
+  }
+
+  @Test
   void restartNeedsNoSeed() {
     var cluster = MemberCluster.form(1, 3, 1);
     cluster.getNode(1).shutDown();
