@@ -63,7 +63,7 @@ final class StepPacer {
 
   private final AtomicInteger runningCount = new AtomicInteger();
   private final ResultSize resultSize = new ResultSize();
-  private final LongSupplier reservation = () -> runningCount.get() * getExpectedBytes();
+  private final LongSupplier reservation;
   private volatile boolean isSizeKnown;
 
   /** The most steps of one group whose results may be large. It applies until the first result. */
@@ -91,6 +91,7 @@ final class StepPacer {
     this.isExecutorStalled =
         step.options().attemptTimeout() == null ? () -> false : isStepPoolStalled;
     recordGroup(List.of(step));
+    this.reservation = () -> runningCount.get() * getExpectedBytes();
     resultBudget.addReservation(reservation);
   }
 
