@@ -8,6 +8,7 @@ import dev.mailrun.protocol.Command;
 import dev.mailrun.protocol.CommandResult;
 import dev.mailrun.server.partition.NodeResults;
 import dev.mailrun.server.partition.TestCommands;
+import dev.mailrun.testing.ExpectedToFail;
 import dev.mailrun.transport.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,21 @@ class ProposalWindowTest {
     loop.advance(MILLISECONDS.toNanos(1_000 * 20));
 
     assertThat(results).hasSizeGreaterThan(900);
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "All partitions of a node share one window",
+      messagePattern = "Expected size: 1 but was: 0")
+  void unansweredSendsOfOnePartitionDelayNoLargeSendOfAnother() {
+    for (int index = 0; index < 3; index++) {
+      createGroup().submitCommand(createSend("stuck", LARGE), (_, _) -> {}, _ -> {});
+    }
+
+    submitLargeSends(1);
+    loop.advance(MILLISECONDS.toNanos(250));
+
+    assertThat(results).hasSize(1);
   }
 
   @Test
