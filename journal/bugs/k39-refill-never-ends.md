@@ -29,3 +29,5 @@ when they decided to stop for a refill of their own. Nothing freed the space of 
 **Test:** `RefillTest.voterWithoutSpaceForItsSnapshotIsNotFit`, `CorruptStoreCleanerTest`. A real node with 400 MiB free beside its corrupt store deleted it after about 10 s, and was refilled.
 
 **Cost:** A corrupt store is no longer kept for ever on a disk that cannot hold two copies.
+
+A tester saw from the code that a corrupt store can be the only copy of what a forced recovery has given up, while all other replicas are intact. Such a cluster now keeps it (`CorruptStoreCleanerTest`). That was not run on real processes.

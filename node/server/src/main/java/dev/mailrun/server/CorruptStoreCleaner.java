@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the corrupt stores whose space the node's refill needs, oldest first. One may be the only
- * copy of some data, so that waits until all other replicas of the node's groups are intact.
+ * copy of some data, so that waits until all other replicas of the node's groups are intact. Intact
+ * replicas prove nothing after a forced recovery, which may have given up that very data.
  */
 final class CorruptStoreCleaner {
   private static final Logger LOG = LoggerFactory.getLogger(CorruptStoreCleaner.class);
@@ -26,6 +27,7 @@ final class CorruptStoreCleaner {
   private final Executor executor;
   private final StoreDirectory storeDirectory;
   private final BooleanSupplier lacksSpaceForRefill;
+  private final BooleanSupplier hasBeenRecovered;
   private final Consumer<Consumer<Boolean>> probeRedundancy;
 
   CorruptStoreCleaner(
@@ -33,11 +35,13 @@ final class CorruptStoreCleaner {
       Executor executor,
       StoreDirectory storeDirectory,
       BooleanSupplier lacksSpaceForRefill,
+      BooleanSupplier hasBeenRecovered,
       Consumer<Consumer<Boolean>> probeRedundancy) {
     this.loop = loop;
     this.executor = executor;
     this.storeDirectory = storeDirectory;
     this.lacksSpaceForRefill = lacksSpaceForRefill;
+    this.hasBeenRecovered = hasBeenRecovered;
     this.probeRedundancy = probeRedundancy;
   }
 
@@ -50,11 +54,12 @@ final class CorruptStoreCleaner {
       scheduleCheck();
       return;
     }
+    boolean mayBeOnlyCopy = hasBeenRecovered.getAsBoolean();
     probeRedundancy.accept(
         isRedundant ->
             executor.execute(
                 () -> {
-                  deleteOldestStore(isRedundant);
+                  deleteOldestStore(isRedundant && !mayBeOnlyCopy);
                   loop.execute(this::scheduleCheck);
                 }));
   }
@@ -69,7 +74,8 @@ final class CorruptStoreCleaner {
         LOG.warn("Deleted {}, because the refill of this node needs its space", store);
       } else {
         LOG.warn(
-            "The refill needs the space of {}, which is kept while another replica is not intact",
+            "The refill needs the space of {}. It is kept while another replica is not intact, and"
+                + " after a forced recovery; move it elsewhere, or add space",
             store);
       }
     } catch (IOException | UncheckedIOException e) {

@@ -274,6 +274,7 @@ public final class NodeProcess implements AutoCloseable {
               ReplicaManager replicas = member.findReplicas();
               return replicas != null && replicas.lacksSpaceForRefill();
             },
+            member::hasBeenRecovered,
             member::probeRedundancy)
         .scheduleCheck();
     if (backupStore != null) {

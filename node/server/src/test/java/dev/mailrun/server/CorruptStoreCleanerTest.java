@@ -13,9 +13,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CorruptStoreCleanerTest {
   @ParameterizedTest
-  @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+  @CsvSource({
+    "true, false, true, false",
+    "true, false, false, true",
+    "false, false, true, true",
+    "true, true, true, true"
+  })
   void deletesOnlyRedundantStoresWhoseSpaceTheRefillNeeds(
-      boolean needsSpace, boolean isRedundant, boolean isKept, @TempDir Path directory)
+      boolean needsSpace,
+      boolean hasBeenRecovered,
+      boolean isRedundant,
+      boolean isKept,
+      @TempDir Path directory)
       throws IOException {
     Path oldest = Files.createDirectories(directory.resolve("store.corrupt-1/archive")).getParent();
     Path newest = Files.createDirectory(directory.resolve("store.corrupt-2"));
@@ -27,6 +36,7 @@ final class CorruptStoreCleanerTest {
             Runnable::run,
             new StoreDirectory(directory),
             () -> needsSpace && Files.exists(oldest),
+            () -> hasBeenRecovered,
             onResult -> onResult.accept(isRedundant))
         .scheduleCheck();
     loop.advance(SECONDS.toNanos(60));

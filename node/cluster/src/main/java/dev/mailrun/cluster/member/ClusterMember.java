@@ -33,6 +33,7 @@ import dev.mailrun.protocol.ClusterSettings;
 import dev.mailrun.protocol.DiskState;
 import dev.mailrun.protocol.MachineUptime;
 import dev.mailrun.protocol.NodeInfo;
+import dev.mailrun.raft.RaftNode;
 import dev.mailrun.replication.ReplicaManager;
 import dev.mailrun.replication.ReplicaStatus;
 import dev.mailrun.replication.StateMachine;
@@ -302,6 +303,12 @@ public final class ClusterMember {
                     .addAllVoterIds(r.voters())
                     .build())
         .toList();
+  }
+
+  /** Returns whether a recovery has declared a node lost, or forced a group of this node. */
+  public boolean hasBeenRecovered() {
+    return store.getMap().getBannedNodeIdsCount() > 0
+        || listReplicas().stream().anyMatch(r -> r.term() >> RaftNode.FORCED_TERM_BITS > 0);
   }
 
   /** Calls {@code onResult} with the verdict of a {@link RedundancyProbe} for this node. */
