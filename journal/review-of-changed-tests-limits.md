@@ -1,7 +1,7 @@
 # Review of the tests that the work on time limits changed
 
 An independent checker, a model that wrote none of the changes, read every test, checker, scenario and mark that lost or changed a line between 2c9687ad and 41a44cfd,
-the tests of 5c070bfd and c21ef990, and the changes of `docs/guarantees.md` since d1846202. It ran only the five test classes that it changed, and none on earlier code.
+the tests of 5c070bfd and c21ef990, and the changes of `docs/guarantees.md` since d1846202. It ran only the six test classes that it changed, and none on earlier code.
 Files that are not named here only follow a signature, lost a mark, or gained cases. No change hides a lost event or a wrong answer.
 
 ## Weaker, and repaired
@@ -54,4 +54,5 @@ Parking replaces a guess. Executing both branches is an open bug and no impossib
 
 ## Open bugs that still have no test
 
-A run that alone exceeds a worker's heap, a refill that is slower than its partition's changes, repeated steps after a node's death or a slow connection, a lost step after a second restore, a Kotlin value class around null in a `Pair`, and the delays that need full load or a large cluster.
+A run that alone exceeds a worker's heap, a refill that is slower than its partition's changes, repeated steps after a node's death or a slow connection, a lost step after a second restore, and the delays that need full load or a large cluster.
+A Kotlin value class around null in a `Pair` had none either, and now has `ClassShapeTest.valueClassInAPairMayWrapNull`.

@@ -14,6 +14,7 @@ import dev.mailrun.sdk.TypeToken;
 import dev.mailrun.sdk.internal.codec.ValueComparison;
 import dev.mailrun.sdk.internal.codec.VersionedCodec;
 import dev.mailrun.sdk.internal.migration.EarlierRules;
+import dev.mailrun.testing.ExpectedToFail;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -257,6 +258,17 @@ final class ClassShapeTest {
   @Test
   void listInAValueClassHasTheDeclaredElements() {
     assertRecordable(new WrappedLists());
+  }
+
+  @Test
+  @ExpectedToFail(
+      reason = "journal/bugs/k38-value-class-around-null.md",
+      messagePattern = "the pair with null")
+  void valueClassInAPairMayWrapNull() {
+    assertRecordable(KotlinShapesKt.createRemarkPair("a"));
+
+    assertDoesNotThrow(
+        () -> assertRecordable(KotlinShapesKt.createRemarkPair(null)), "the pair with null");
   }
 
   @Test

@@ -103,3 +103,7 @@ data class WrappedLists(
   val nullable: NullableTexts = NullableTexts(listOf(null)),
   val required: RequiredTexts = RequiredTexts(listOf()),
 )
+
+data class RemarkPair(val pair: Pair<OptionalText, Int>)
+
+fun createRemarkPair(text: String?) = RemarkPair(Pair(OptionalText(text), 1))
