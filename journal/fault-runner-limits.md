@@ -58,3 +58,8 @@ assignments are not in the log, so a dead worker's task still waits for every li
 
 On 0.4.0, the leader is isolated, and both other nodes are `catching_up` from 7.8 to 13.0 s, one with a slow disk until 11 s. The late handler runs at the moment that this ends, so the new leader was probably applying its backlog.
 Workers and handshakes play no part. The seed now passes, which may be only a shift of its schedule.
+
+## A worker outage with the window of paced tasks
+
+Two runs of `stop-all-workers` on a busy machine had thousands of late handlers, more with [the window](task-window.md) than without. One run at 6d386514, on eight reserved cores with `--scale 0.5`, had none.
+It failed on the decision p99 outside the fault, 301 ms against 100. The other cores were busy, and the slowest decision came in the backlog after the outage.

@@ -56,3 +56,5 @@ Parking replaces a guess. Executing both branches is an open bug and no impossib
 
 A run that alone exceeds a worker's heap, a refill that is slower than its partition's changes, repeated steps after a node's death or a slow connection, a lost step after a second restore, and the delays that need full load or a large cluster.
 A Kotlin value class around null in a `Pair` had none either, and now has `ClassShapeTest.valueClassInAPairMayWrapNull`.
+
+After this review, the sentence on both branches was deleted from the assumption of `VERSIONS`. The promise thus covers that case, and the README lists it as a bug.
